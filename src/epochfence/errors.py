@@ -43,6 +43,10 @@ class ForeignJobError(RefusedError):
     """The remote side belongs to another job or run."""
 
 
+class RestartRequiredError(EpochfenceError):
+    """The warm-up check needs a second process to tell noise from undeclared state."""
+
+
 class ProgramRefusedError(RefusedError):
     """The program's inputs, initial state or gradients do not fit the job. No restart can help."""
 

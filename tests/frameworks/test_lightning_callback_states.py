@@ -7,6 +7,7 @@ import pytest
 import torch
 from frameworks.script_job import ScriptJob, roll_back_during_update
 from frameworks.test_lightning_scripts import Module, fit_module
+from jobs.known_issues import check_promise, mark_known_issue
 from lightning.pytorch.callbacks import ModelCheckpoint
 
 from epochfence import ConfigurationError
@@ -44,7 +45,7 @@ def fit_callback(script, callback, module=None, **arguments):
     return callback.entries
 
 
-def abort_first_count(script, loads_by_update):
+def abort_first_count(script, loads_by_update, warmup_check):
     class StartCallback(EntryCallback):
         on_train_batch_start = EntryCallback.on_train_batch_end
         on_train_batch_end = lightning.Callback.on_train_batch_end
@@ -55,15 +56,25 @@ def abort_first_count(script, loads_by_update):
     module, factors = Module(), [] if script.restart_count else [torch.nan]
     module.weight.register_hook(corrupt_gradient)
     # The warm-ups of a resume are undone steps too, whose entry such a callback would keep.
-    os.environ["EPOCHFENCE_WARMUP_CHECK"] = str(not loads_by_update).lower()
+    os.environ["EPOCHFENCE_WARMUP_CHECK"] = str(warmup_check).lower()
     return fit_callback(script, StartCallback({}, count_from_step_three, loads_by_update), module)
 
 
 @pytest.mark.parametrize("loads_by_update", [False, True])
 def test_abort_restores_an_empty_state(tmp_path, loads_by_update):
     job = ScriptJob(tmp_path, abort_first_count)
-    results = job.run_groups(restart_limit=int(loads_by_update), loads_by_update=loads_by_update)
-    assert results == [{"count": 5}]
+    arguments = {"loads_by_update": loads_by_update, "warmup_check": not loads_by_update}
+    assert job.run_groups(restart_limit=int(loads_by_update), **arguments) == [{"count": 5}]
+
+
+@mark_known_issue("the restart's warm-up adds the entry again")
+def test_restart_with_the_warmup_check_restores_an_empty_state(tmp_path):
+    job, results = ScriptJob(tmp_path, abort_first_count), None
+    try:
+        results = job.run_groups(restart_limit=1, loads_by_update=True, warmup_check=True)
+    except AssertionError:
+        assert job.exit_codes == [1, 1]
+    check_promise(results == [{"count": 5}], job.exit_codes)
 
 
 def empty_state(script, loads_by_update):

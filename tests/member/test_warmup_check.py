@@ -6,7 +6,6 @@ from contextlib import suppress
 
 import numpy as np
 import pytest
-from jobs.support import wait_for_result
 from jobs.trainer import Trainer
 
 from epochfence.errors import EpochfenceError
@@ -123,11 +122,16 @@ def test_resumed_job_checks_later_restarts(start_job):
     job = start_job(ScaledTrainer, source="contributions")
     job.wait_for_more_steps()
     job.kill(*job.get_all_members())
-    job.start(*job.get_all_members())
-    job.wait_for_more_steps(8)
-    group = max(job.require_status().groups)
-    job.remove_group(group)
-    assert "undeclared state" in job.run_until_error(*job.get_members(group))
+    for member in job.get_all_members():
+        job.start(member)
+        member.is_exit_expected = True
+    # A group that misses the resume is checked as a learner without a further restart.
+    if late_groups := set(job.all_groups) - set(job.wait_for_more_steps(8).groups):
+        (member,) = job.get_members(*late_groups)
+        assert job.wait_for_exit(member) != [0] and "undeclared state" in member.read_log()
+    else:
+        job.remove_group(2)
+        assert "undeclared state" in job.run_until_error(*job.get_members(2))
 
 
 @pytest.mark.parametrize(
@@ -172,27 +176,37 @@ def test_processes_are_checked_again_after_a_rollback(start_job, source):
         assert not job.get_events("compute", start_time, index=step + 1, is_warmup=False)
 
 
-def test_resumed_job_with_a_generator_that_is_seeded_once_saves_no_step(start_job):
-    """One group may be refused before it answers the other, which then cannot continue alone."""
-    job = start_job(ScaledTrainer, source="seeded_generator", group_count=2)
+@pytest.mark.parametrize("group_size", [1, 2])
+@pytest.mark.parametrize("source", ["seeded_generator", "noise"])
+def test_second_resume_tells_noise_from_a_generator_that_is_seeded_once(
+    start_job, source, group_size
+):
+    job = start_job(ScaledTrainer, source=source, group_count=1, group_size=group_size)
     job.wait_for_more_steps()
     job.kill(*(members := job.get_all_members()))
     start_time = time.time()
-    for member in members:
-        job.start(member)
-        member.is_exit_expected = True
-    wait_for_result(
-        lambda: any("with different results" in m.read_log() for m in members), "a refusal"
-    )
-    step = job.get_events("compute", start_time, is_warmup=True)[0].index
-    assert not job.get_events("saved", start_time, index=step)
+
+    def resume_until_error():
+        for member in members:
+            job.start(member)
+            member.is_exit_expected = True
+        assert 0 not in job.wait_for_exit(*members)
+        assert not job.get_events("compute", start_time, is_warmup=False)
+        return members[0].read_log()
+
+    assert "RestartRequiredError" in resume_until_error()
+    if source == "seeded_generator":
+        assert "ProgramRefusedError: the program has undeclared state" in resume_until_error()
+        return
+    for _ in range(2):  # Only the first resume of a noisy program needs a second process.
+        job.start(*members)
+        job.wait_for_event("compute", time.time(), is_warmup=False)
+        job.wait_for_more_steps()
+        job.kill(*members)
 
 
-@pytest.mark.parametrize(
-    ("source", "group_count", "warmup_counts"),
-    [("step", 1, [2]), ("group", 2, [2]), ("noise", 1, range(2, 11)), ("noise", 2, range(2, 11))],
-)
-def test_correct_program_resumes(start_job, source, group_count, warmup_counts):
+@pytest.mark.parametrize(("source", "group_count"), [("step", 1), ("group", 2)])
+def test_correct_program_resumes(start_job, source, group_count):
     job = start_job(ScaledTrainer, source=source, group_count=group_count)
     job.wait_for_more_steps()
     job.kill(*job.get_all_members())
@@ -200,7 +214,7 @@ def test_correct_program_resumes(start_job, source, group_count, warmup_counts):
     job.start(*job.get_all_members())
     first = job.wait_for_event("compute", start_time, group=0, is_warmup=False)
     warmups = job.get_events("compute", start_time, group=0, is_warmup=True)
-    assert len(warmups) in warmup_counts
+    assert len(warmups) == 2
     assert {(event.index, event.state_index) for event in warmups} == {
         (first.index, first.index - 1)
     }

@@ -32,7 +32,6 @@ from epochfence.protocol.schedule import (
     find_suspect,
     get_batch_list,
     is_step_audited,
-    list_contributors,
     select_warmup_batch,
 )
 from epochfence.protocol.service_messages import (
@@ -179,7 +178,6 @@ class StepDriver:
         if self._gradient and self._gradient.is_reproducible != epoch.schedule.is_reproducible:
             self._gradient = None
         self._offers = directive.offers
-        self._check.enter_epoch(self.step)
         known = self._directory | additions
         self._directory = {group: known[group] for group in epoch.groups}
         head = self.commit.value if self.commit else self._get_adopted_value()
@@ -401,14 +399,6 @@ class StepDriver:
             is_reproducible=schedule.is_reproducible,
         )
 
-    def _advance_check(self) -> bool:
-        """Return whether the warm-up check has ended. All groups repeat the same batch in it."""
-        others = set(list_contributors(self._schedule, self.step)) - {self._context.group}
-        self._check.peer = self._directory[min(others)] if others else None
-        warmup = self._describe_warmup(select_warmup_batch(self._schedule, self.step))
-        self._check.advance(self.step, warmup)
-        return self._check.phase is CheckPhase.ENDED
-
     def _start_probe(self, group: int) -> None:
         """It precedes the contribution, after which the program expects the step's update."""
         schedule, self._probed_group = self._schedule, None
@@ -495,7 +485,9 @@ class StepDriver:
             context.finish_at(step - 1)
             return
         batch_list, is_requested = self._get_batch_list(step), True
-        if batch_list and self._check.phase is not CheckPhase.ENDED and not self._advance_check():
+        if batch_list and self._check.phase is not CheckPhase.ENDED:
+            warmup_batch = select_warmup_batch(self._schedule, step)
+            self._check.repeat_warmup(step, self._describe_warmup(warmup_batch))
             return
         # A member with weight zero needs the gradient's layout. If no peer has one yet, the peers
         # are in their first computation too, so this warm-up delays nobody.

@@ -14,7 +14,7 @@ from epochfence.errors import UNDECLARED_STATE_PREFIX
 from epochfence.group.context import Gather, GroupContext
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol.rank_messages import CheckOutcome
-from epochfence.protocol.records import Address, Directory, StepValue
+from epochfence.protocol.records import Directory, StepValue
 from epochfence.protocol.service_messages import GradientMismatch, Refusal, Warmup
 
 REQUIRED_MISMATCH_COUNT = 3
@@ -31,7 +31,6 @@ class CheckPhase(Enum):
     """The ranks compare a warm-up with a member's computation of the same step and batch."""
     REPETITION_DUE = auto()
     REPEATING = auto()
-    CONFIRMATION_DUE = auto()
     CONFIRMING = auto()
     """The ranks find out whether two processes with equal histories have identical results."""
     REFUSED = auto()
@@ -110,14 +109,18 @@ class _RepetitionCheck:
     def _end_check(self) -> None:
         self.phase, self._context.is_check_due = CheckPhase.ENDED, False
 
+    def _describe_finding(self) -> str:
+        observation, differences = self._finding
+        return (
+            f"on the same state and batch, the process of group {self._context.group} "
+            f"{observation} ({', '.join(differences[:MAX_LISTED_DIFFERENCES])})"
+        )
+
     def _refuse_program(self, *, is_stored: bool) -> None:
         context, self.phase = self._context, CheckPhase.REFUSED
-        observation, differences = self._finding
         reason = (
-            f"{UNDECLARED_STATE_PREFIX}: on the same state and batch, the process of "
-            f"group {context.group} {observation} "
-            f"({', '.join(differences[:MAX_LISTED_DIFFERENCES])}). A step depends on a value that "
-            "a restart loses, such as a counter, a random generator, a module attribute or a "
+            f"{UNDECLARED_STATE_PREFIX}: {self._describe_finding()}. A step depends on a value "
+            "that a restart loses, such as a counter, a random generator, a module attribute or a "
             "non-persistent buffer; derive it from step.index or step.batch_index, or add it to "
             "the saved state. "
             "If the difference is intended, set EPOCHFENCE_WARMUP_CHECK=false"
@@ -135,40 +138,25 @@ class MemberCheck(_RepetitionCheck):
         super().__init__(
             context, CheckPhase.REPETITION_DUE if context.is_check_due else CheckPhase.ENDED
         )
-        self.peer: tuple[Address, ...] | None = None
-        """The ranks of another contributor, which may be repeating the same warm-up."""
-        self._asked_peer: tuple[Address, ...] | None = None
-        self._is_unconfirmed = False
-
-    def enter_epoch(self, step: int) -> None:
-        """A peer that was refused before it answered has ended the epoch, so ask another one."""
-        if self._is_unconfirmed and step == self._repeated_step:
-            self.phase = CheckPhase.CONFIRMATION_DUE
-
-    def advance(self, step: int, warmup: Warmup) -> None:
-        if self.phase is CheckPhase.CONFIRMATION_DUE:
-            self._start_confirmation()
-        else:
-            self.repeat_warmup(step, warmup)
 
     def _start_confirmation(self) -> None:
-        self._is_unconfirmed = False
-        self._asked_peer = self.peer
-        if peer := self.peer:
-            self._request_results(
-                CheckPhase.CONFIRMING,
-                lambda request_id, rank: ranks.CompareRepetition(request_id, peer[rank]),
-            )
-        else:
-            self._end_check()
+        self._request_results(
+            CheckPhase.CONFIRMING, lambda request_id, _: ranks.CompareRepetition(request_id)
+        )
 
     def _review_comparison(self, result: ranks.WarmupCompared) -> None:
         if result.outcome is CheckOutcome.EQUAL:
             self._refuse_program(is_stored=True)
-        elif result.outcome is CheckOutcome.UNAVAILABLE and self.peer != self._asked_peer:
-            self.phase = CheckPhase.CONFIRMATION_DUE
+        elif result.outcome is CheckOutcome.INCOMPLETE:
+            # The job's state stays the same while the group is absent, so a second process decides.
+            self.phase = CheckPhase.REFUSED
+            reason = (
+                f"{self._describe_finding()}, which is either noise or undeclared state. Start it "
+                "again, as `epochfence run` does: the next process compares its result with this "
+                "one's, and continues if it is noise. EPOCHFENCE_WARMUP_CHECK=false skips the check"
+            )
+            self._context.broadcast_command(ranks.RequireRestart(reason))
         else:
-            self._is_unconfirmed = result.outcome is CheckOutcome.UNAVAILABLE
             self._end_check()
 
 
@@ -258,7 +246,7 @@ class LearnerCheck(_RepetitionCheck):
 
     def _start_confirmation(self) -> None:
         """Let a second member compute one batch of the compared member."""
-        if self._compared is None or not self._mismatched_steps:
+        if self._compared is None:
             self._end_check()
             return
         target, group, sources = self._compared

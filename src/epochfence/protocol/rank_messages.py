@@ -256,10 +256,15 @@ class LogStack(Message, frozen=True):
 
 
 class CompareRepetition(Message, frozen=True):
-    """Compares the first repetition with that of `source`. Answered with WarmupCompared."""
+    """Compares the first repetition with the previous process's. Answered with WarmupCompared."""
 
     request_id: int
-    source: Address
+
+
+class RequireRestart(Message, frozen=True):
+    """The warm-up check needs a second new process, so this one fails with `reason`."""
+
+    reason: str
 
 
 class CompareMembers(Message, frozen=True):
@@ -455,7 +460,7 @@ class CheckOutcome(IntEnum):
     """Another process has no comparable sample."""
     DIFFERENT = auto()
     INCOMPLETE = auto()
-    """The classification needs another repetition."""
+    """The classification needs another repetition, or another process."""
     DRIFTING = auto()
     """Each repetition is further from the first one than the repetition before it."""
 
@@ -471,7 +476,7 @@ RankCommand = (
     | Rollback | Heal | Follow | AbortTransfers | WriteStripe | Retain | DescribeState | Finish
     | CopyStripe | KeepStripes | ScheduleRevision | ProbeLinks | LogWarning
     | GrantReplay | RestartReplay
-    | CompareRepetition | CompareMembers | CompareWarmup | RecordRefusal
+    | RequireRestart | CompareRepetition | CompareMembers | CompareWarmup | RecordRefusal
     | LogStack | PrepareSource | Release | Refusal | Ping | ReplacementNotice
     | UploadStripe | UseAggregator
     | StartScatter | RepairReduce

@@ -16,7 +16,12 @@ from functools import partial
 from msgspec.structs import replace
 
 from epochfence.collective.reducer import Reducer
-from epochfence.errors import MemberReleased, ProgramRefusedError, ProtocolError
+from epochfence.errors import (
+    MemberReleased,
+    ProgramRefusedError,
+    ProtocolError,
+    RestartRequiredError,
+)
 from epochfence.group.session import ImplicitData
 from epochfence.healing import ChunkServer, Healer
 from epochfence.protocol import rank_messages as ranks
@@ -291,7 +296,11 @@ class RankExecutor:
             case messages.DescribeState():
                 digest = self.shard.compute_tensor_digests
                 self.threads.read_state(lambda: self._send_reply(messages.TensorDigests(digest())))
-            case ranks.CompareWarmup() | ranks.CompareRepetition() | ranks.CompareMembers():
+            case ranks.CompareRepetition():
+                self.threads.read_state(partial(self.warmup_check.compare_repetition, effect))
+            case ranks.RequireRestart():
+                self.fail(RestartRequiredError(effect.reason))
+            case ranks.CompareWarmup() | ranks.CompareMembers():
                 self.warmup_check.compare_samples(effect)
             case ranks.RecordRefusal():
                 self.threads.read_state(partial(self.warmup_check.record_refusal, effect.reason))

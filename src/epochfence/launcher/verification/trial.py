@@ -121,7 +121,10 @@ class Trial:
             text = self._log_path.read_text(errors="replace")
             lines = list(map(escape_control_characters, text.splitlines()))
             for line in reversed(lines):
-                if reason := line.partition(f"ProgramRefusedError: {UNDECLARED_STATE_PREFIX}: ")[2]:
+                # The earlier steps have agreed, so varying repetitions are no noise.
+                reason = line.partition("RestartRequiredError: ")[2].partition(", which is")[0]
+                marker = f"ProgramRefusedError: {UNDECLARED_STATE_PREFIX}: "
+                if reason := reason or line.partition(marker)[2]:
                     raise UndeclaredStateError(reason)
             print(*lines[-LOG_TAIL_LINE_COUNT:], sep="\n", file=sys.stderr)
             raise error

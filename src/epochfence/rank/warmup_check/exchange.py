@@ -25,8 +25,6 @@ class SampleRequest(Record, frozen=True):
     program_digest: str
     inputs: ComputationInputs | None
     """None requests a probe: the member's warm-up on a batch of `probed_group`."""
-    is_repetition: bool = False
-    """The first repetition with these inputs is requested, instead of a contribution."""
     probed_group: int = 0
     probe_after_step: int = 0
 

@@ -1,9 +1,11 @@
-"""What the warm-up check remembers across restarts. Losing it only skips a check."""
+"""What the warm-up check remembers across restarts. Losing it only repeats or skips a check."""
 
 import logging
 from pathlib import Path
 
 import msgspec
+
+from epochfence.rank.warmup_check.samples import ResultSample
 
 logger = logging.getLogger(__name__)
 FILE_NAME = "warmup-check.json"
@@ -12,9 +14,13 @@ FORMAT_VERSION = 1
 
 class CheckRecord(msgspec.Struct, frozen=True):
     program_digest: str = ""
-    """The digest of the refused program."""
+    """The digest of the program that the other fields describe."""
     refusal: str = ""
     """Why this program was refused. A stalled job would admit its restart without a check."""
+    first_repetition: ResultSample | None = None
+    """The first result of a new process whose repetitions varied without a direction."""
+    is_noisy: bool = False
+    """Two new processes have computed different results from the same inputs."""
     format: int = FORMAT_VERSION
 
 

@@ -136,39 +136,52 @@ class WarmupCheckWorker:
                 self._next_probe_step = head.step + PROBE_INTERVAL_STEPS
                 self._send_reply(ranks.ProbeRequested(request.probed_group))
             return SampleResponse(is_pending=True)
-        step = request.inputs.step
-        entries = [entry for entry in history if entry.command.step == step]
-        for entry in entries if request.is_repetition else reversed(entries):
-            if entry.inputs == request.inputs and entry.command.is_check == request.is_repetition:
+        inputs = request.inputs
+        for entry in reversed(history):
+            if (
+                entry.command.step == inputs.step
+                and not entry.command.is_check
+                and entry.inputs == inputs
+            ):
                 return SampleResponse(entry.encode_sample())
-        # A member that contributes to the step has finished its repetitions, or needs none.
-        is_current = request.is_repetition and bool(entries) and entries[-1] is history[-1]
-        is_too_late = is_current and not entries[-1].command.is_check
-        return SampleResponse(is_pending=head.step < step and not is_too_late)
+        return SampleResponse(is_pending=head.step < inputs.step)
 
     # The leader's commands.
 
-    def compare_samples(
-        self, command: ranks.CompareWarmup | ranks.CompareRepetition | ranks.CompareMembers
-    ) -> None:
+    def compare_repetition(self, command: ranks.CompareRepetition) -> None:
+        """Two new processes that agree on their first result are deterministic."""
+        record, own, digest = read_record(self._path), self._repetitions[0], self._program_digest
+        stored, outcome = record.first_repetition, CheckOutcome.INCOMPLETE
+        is_new = len(self._history) == len(self._repetitions)
+        if samples.classify_repetitions(self._repetitions)[0] is CheckOutcome.EQUAL:
+            outcome = CheckOutcome.EQUAL  # The ranks whose results vary decide.
+        elif record.is_noisy and record.program_digest == digest:
+            outcome = CheckOutcome.DIFFERENT
+        elif is_new and stored == own:
+            outcome = CheckOutcome.EQUAL
+        elif is_new and stored and stored.inputs == own.inputs:
+            outcome = CheckOutcome.DIFFERENT
+            write_record(self._path, CheckRecord(digest, is_noisy=True))
+        elif is_new:
+            write_record(self._path, CheckRecord(digest, first_repetition=own))
+        self._send_reply(ranks.WarmupCompared(command.request_id, outcome))
+
+    def compare_samples(self, command: ranks.CompareWarmup | ranks.CompareMembers) -> None:
         cancelled, digest = self._cancelled, self._program_digest
         timeout = MIN_WAIT_SECONDS + WAITED_COMPUTATION_COUNT * self._compute_seconds
-        latest, repetitions = self._history[-1], self._repetitions
+        latest = self._history[-1]
 
         def fetch_sample(source: Address, request: SampleRequest) -> ResultSample | None:
             return exchange.fetch_sample(source, self._token, request, cancelled, timeout)
 
         def fetch_pair() -> tuple[ResultSample | None, ResultSample | None]:
-            if isinstance(command, ranks.CompareRepetition):
-                request = SampleRequest(digest, repetitions[0].inputs, is_repetition=True)
-                return repetitions[0], fetch_sample(command.source, request)
-            if self._has_partial_warmups:
+            if self._has_partial_warmups and isinstance(command, ranks.CompareWarmup):
                 return None, None
             first: ResultSample | None
             if isinstance(command, ranks.CompareWarmup):
                 first = latest._replace(state_checksum=command.state_checksum).encode_sample()
             else:
-                request = SampleRequest(digest, None, False, command.group, command.after_step)
+                request = SampleRequest(digest, None, command.group, command.after_step)
                 first = fetch_sample(command.prober, request)
             return first, first and fetch_sample(
                 command.source, SampleRequest(digest, first.inputs)
