@@ -82,10 +82,12 @@ A generator that is seeded once has no direction, but two processes with equal h
 since noise near the tolerance would otherwise fail one comparison and pass the other.
 
 A correct learner of a running job now computes one warm-up instead of three. A resume still waits for two: without them its first step
-could be wrong, and a stall is the lesser harm. One case was lost: a job of one group whose generator is seeded once used to be refused.
+could be wrong, and a stall is the lesser harm.
 
 **Wrong guesses.** The first probe was skipped while the schedule had any suspect batch, which is the normal state after a kill. At a resume,
-the first refused group exited before its peer had fetched its sample, so the peer now asks again in the next epoch.
+two groups at first compared their first warm-ups. That admitted a seeded generator in a job of one group, in a stalled job and with a seed per group,
+all of which the calibration had refused. The previous process's samples cannot replace the peer, since none is a new process's result on this state. A rank now
+stores its result and exits, and its successor decides. A noisy program pays one restart for that.
 
 ## epochfence verify
 
