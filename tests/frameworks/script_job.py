@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
+import pytest
 import torch
 from frameworks.faulty_job import PRELOADED_MODULES
 from torch.optim.optimizer import register_optimizer_step_post_hook
@@ -24,6 +25,7 @@ from epochfence.transport.client import fetch_status
 
 TIMEOUT_SECONDS = 180
 SERVICE_OPTIONS = {"checkpoint_interval": 4, "retained_checkpoints": 16, "retention_interval": 1}
+each_callback_mode = pytest.mark.parametrize("is_speculative", [False, True])
 
 
 def wait_for_file(name):
@@ -68,11 +70,13 @@ class Script:
     """The group's n-th process is killed once the n-th of these steps is saved."""
     rollback: tuple | None = None
     """Once the first step is saved, the job returns to the earliest of the steps in the range."""
+    is_speculative: bool = False
     is_rolled_back: bool = False
 
     @property
     def options(self):
-        return {"on_saved": self._inject_faults, "on_rollback": self._record_rollback}
+        callbacks = {"on_saved": self._inject_faults, "on_rollback": self._record_rollback}
+        return callbacks | {"speculative_callbacks": self.is_speculative}
 
     def _record_rollback(self, _):
         self.is_rolled_back = True
@@ -131,7 +135,9 @@ class ScriptJob:
             self._rollback_command = self._resources.enter_context(command)
             self._resources.callback(self._rollback_command.kill)
 
-    def run_groups(self, *, kill_steps=(), rollback=None, restart_limit=0, **keywords):
+    def run_groups(
+        self, *, kill_steps=(), rollback=None, restart_limit=0, is_speculative=False, **keywords
+    ):
         """Return the results of the groups whose function returned. Another call resumes."""
         directory, deadline = self.directory, time.monotonic() + TIMEOUT_SECONDS
         options = SERVICE_OPTIONS | {"min_replicas": self._group_count} | self._service_options
@@ -151,7 +157,7 @@ class ScriptJob:
             }
             for count in itertools.count():
                 assert count <= restart_limit + len(kill_steps), f"{self.exit_codes=}"
-                script = Script(group, count, kill_steps, rollback)
+                script = Script(group, count, kill_steps, rollback, is_speculative)
                 yield self._start_process(script, directory, environment, keywords)
 
         for path in directory.glob("result-*.json"):

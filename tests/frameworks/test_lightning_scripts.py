@@ -9,7 +9,12 @@ import lightning
 import pytest
 import torch
 import torchmetrics
-from frameworks.script_job import ScriptJob, roll_back_during_update, wait_for_file
+from frameworks.script_job import (
+    ScriptJob,
+    each_callback_mode,
+    roll_back_during_update,
+    wait_for_file,
+)
 from lightning.pytorch.callbacks import (
     EarlyStopping,
     LambdaCallback,
@@ -422,9 +427,10 @@ def report_undone_step(script):
     return module.training, open_hooks, torch.load("last.ckpt")["state_dict"]["weight"].item()
 
 
-def test_undone_step_interrupts_no_hook(tmp_path):
+@each_callback_mode
+def test_undone_step_interrupts_no_hook(tmp_path, is_speculative):
     job = ScriptJob(tmp_path, report_undone_step)
-    assert job.run_groups() == [[True, [], 5]]
+    assert job.run_groups(is_speculative=is_speculative) == [[True, [], 5]]
 
 
 def log_batch_after_step(script):

@@ -9,7 +9,12 @@ import pytest
 import torch
 import transformers
 from frameworks import programs
-from frameworks.script_job import ScriptJob, roll_back_during_update, wait_for_file
+from frameworks.script_job import (
+    ScriptJob,
+    each_callback_mode,
+    roll_back_during_update,
+    wait_for_file,
+)
 from safetensors.torch import load_file, save_file
 from transformers.trainer_callback import ExportableState
 
@@ -332,8 +337,11 @@ def evaluate_undone_step(script):
     return open_steps
 
 
-def test_undone_step_interrupts_no_callback(tmp_path):
-    assert ScriptJob(tmp_path, evaluate_undone_step).run_groups() == [[]]
+@each_callback_mode
+def test_undone_step_interrupts_no_callback(tmp_path, is_speculative):
+    assert ScriptJob(tmp_path, evaluate_undone_step).run_groups(is_speculative=is_speculative) == [
+        []
+    ]
 
 
 def unfreeze_in_callback(script, is_initially_frozen):
@@ -496,8 +504,11 @@ def log_in_undone_step(script):
     return weights
 
 
-def test_loggers_get_no_entry_of_a_callback_for_an_unsaved_step(tmp_path):
-    assert ScriptJob(tmp_path, log_in_undone_step).run_groups() == [[1, 2, 1, 2, 3, 4]]
+@each_callback_mode
+def test_loggers_get_no_entry_of_a_callback_for_an_unsaved_step(tmp_path, is_speculative):
+    assert ScriptJob(tmp_path, log_in_undone_step).run_groups(is_speculative=is_speculative) == [
+        [1, 2, 1, 2, 3, 4]
+    ]
 
 
 def assign_buffer_from_table(script):
@@ -569,8 +580,11 @@ def log_after_backward(script):
     return model.weight.item(), script.is_rolled_back
 
 
-def test_log_after_a_streamed_gradient_survives_an_undone_step(tmp_path):
-    assert ScriptJob(tmp_path, log_after_backward).run_groups() == [[5, True]]
+@each_callback_mode
+def test_log_after_a_streamed_gradient_survives_an_undone_step(tmp_path, is_speculative):
+    assert ScriptJob(tmp_path, log_after_backward).run_groups(is_speculative=is_speculative) == [
+        [5, True]
+    ]
 
 
 def assign_constant_to_buffer(script, assigns_data):
