@@ -30,6 +30,9 @@ The step of `benchmarks/frameworks_versus_ddp.py` at 1000 Mbit/s, in alternating
 | Accelerate | 386, 489, 431 | 444, 490, 473 | 1.10 |
 | transformers | 421, 398, 383 | 465, 382, 415 | 1.04 |
 
+With the finished change, the [published runs](../docs/frameworks.md#step-time) gave 0.99 for Lightning, 1.09 for Accelerate and 1.14 for transformers.
+Both modes include the snapshot, which was not timed alone.
+
 The commit writes the update, so it grows with the model. The overlap therefore remains as `speculative_callbacks=True`, and with it the code that skips the
 outputs of an undone epilogue.
 
@@ -42,4 +45,4 @@ outputs of an undone epilogue.
   as `last.ckpt` and `output_dir`. A rollback can also abandon a saved step.
 - **The instruction that closes Accelerate's loop.** See [its entry](accelerate-exit-in-loop.md).
 
-**Tests.** `tests/frameworks/test_fixed_batch.py`, and `test_faults.py` in both modes.
+**Tests.** `test_committed_callbacks.py` and `test_fixed_batch.py` in `tests/frameworks`, and `test_faults.py` in both modes.
