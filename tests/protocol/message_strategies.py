@@ -26,6 +26,8 @@ def _convert_type(info: inspect.Type) -> st.SearchStrategy[Any]:
         case inspect.DictType():
             keys, values = _convert_type(info.key_type), _convert_type(info.value_type)
             return st.dictionaries(keys, values, max_size=MAX_ITEM_COUNT)
+        case inspect.EnumType():
+            return st.sampled_from(info.cls)
         case inspect.LiteralType():
             return st.sampled_from(info.values)
     return {
