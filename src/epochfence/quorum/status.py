@@ -156,14 +156,15 @@ def _describe_shortage(state: JobState, healthy: set[int], reconnecting: set[int
 def _is_step_overdue(state: JobState, members: list[Group]) -> bool:
     """Return whether the job is much slower than before, although no timeout is running."""
     step_seconds = state.history.get_step_seconds()
-    if step_seconds is None or any(map(state.is_extended, members)):
+    if step_seconds is None:
         return False
     timeout = state.settings.progress_timeout
     # After a failure, the time before this epoch was spent on the same step.
     epoch_timeout = REPORT_DELAY_SECONDS if state.suspicion.failed_epoch_count else timeout
     history = state.history
     deadline = max(history.commit_times[-1] + timeout, history.epoch_started_at + epoch_timeout)
-    return state.now > deadline + OVERDUE_STEP_COUNT * step_seconds
+    is_overdue = state.now > deadline + OVERDUE_STEP_COUNT * step_seconds
+    return is_overdue and not any(map(state.is_extended, members))
 
 
 def _get_known_saved_step(state: JobState) -> int | None:
@@ -223,6 +224,8 @@ def find_stall(state: JobState) -> Stall | None:
 
 
 def _describe_unconfirmed_epoch(state: JobState, reconnecting: set[int]) -> str | None:
+    if not (reconnecting or state.change.proposal):
+        return None
     proposal, responsive = state.change.proposal, state.get_responsive_ids()
     if reconnecting and state.change.causes and state.job:
         # Each of their sessions may replace the proposal before it is REPORT_DELAY_SECONDS old.
@@ -243,7 +246,9 @@ def _find_epoch_stall(state: JobState, members: list[Group]) -> Stall | None:
         return "bad_batches", text
     healthy = {g.id for g in members if state.is_responsive(g)}
     healthy.update(group.id for group in membership.get_ready_learners(state))
-    reconnecting = {g.id for g in state.configured_groups if is_reconnecting(state, g)}
+    stale = state.attempt.tally.stale_reports
+    repeating = (g for g in state.configured_groups if g.id in stale or not g.is_member)
+    reconnecting = {g.id for g in repeating if is_reconnecting(state, g)}
     healthy -= reconnecting
     is_loading = state.history.rollback and not state.change.proposal
     if is_loading and len(state.get_responsive_ids()) >= state.settings.min_replicas:

@@ -124,10 +124,19 @@ def _remove_repeated_hangs(state: JobState, waiting: set[int], hung_batches: set
 def _remove_blocking_groups(state: JobState, members: list[Group], waiting: set[int]) -> None:
     blocking = _find_blocking_groups(state, members, waiting)
     can_continue = len(members) - len(blocking) >= state.settings.min_replicas
-    slowest_seconds = _get_expected_computation(state, waiting) if blocking else 0.0
-    for group in blocking:
-        if group.id in state.suspicion.suspects:
-            continue
+    # Most groups of a large job block each commit for a moment, which exceeds no limit.
+    min_timeout = state.settings.progress_timeout
+    slow = [
+        group
+        for group in blocking
+        if group.id not in state.suspicion.suspects
+        and (
+            state.now - group.mark_blocking(state.now) > min_timeout
+            or group.session.heartbeat.busy_seconds > LATE_SECONDS
+        )
+    ]
+    slowest_seconds = _get_expected_computation(state, waiting) if slow else 0.0
+    for group in slow:
         blocking_since = group.mark_blocking(state.now)
         seconds = state.now - blocking_since
         # An earlier heartbeat may be of a long computation that all groups have just ended.
