@@ -18,7 +18,12 @@ from epochfence.protocol import service_messages as messages
 from epochfence.protocol.records import Address, EpochRecord
 from epochfence.testing.lightweight import run_command
 from epochfence.transport.connection import Connection
-from epochfence.transport.packing import PACKED_TYPES, FromServiceWire, pack_report, unpack_message
+from epochfence.transport.packing import (
+    PACKED_TYPES,
+    FromServiceWire,
+    pack_for_service,
+    unpack_message,
+)
 
 GROUP_SIZE = int(os.environ["STAND_IN_GROUP_SIZE"])
 RANKS_PER_MACHINE = 8
@@ -99,9 +104,9 @@ class StandInConnection(Connection):
             )
         elif type(message) is not messages.Heartbeat:
             message = convert_record(message, expand_digests)
-        super().send_message(pack_report(message))
+        super().send_message(pack_for_service(message))
 
 
 if __name__ == "__main__":
-    leader.Connection, leader.pack_report = StandInConnection, lambda message: message
+    leader.Connection, leader.pack_for_service = StandInConnection, lambda message: message
     run_command()

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from epochfence.protocol.status import ProgramReport
 from epochfence.quorum.machine import QuorumMachine
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.quorum.subscriptions import CHECK_SECONDS, Subscriptions
@@ -49,3 +50,14 @@ def test_change_of_a_group_reaches_only_its_launchers():
     subscriptions.remove_subscription(8)
     due = dict(subscriptions.iter_due_messages(create_status(2, hung_group=1), CHECK_SECONDS))
     assert list(due) == list(range(9, 16)) and due[9].group_states == {1: "hung"}
+
+
+def test_change_of_the_peers_reaches_a_launcher_at_once():
+    subscriptions, status = Subscriptions(), create_status(1)
+    for launcher, is_running in enumerate((False, True, True)):
+        subscriptions.record_report(launcher, ProgramReport((0, 0), is_running))
+        subscriptions.renew_subscription(launcher, (launcher,), status, 0)
+    assert list(dict(subscriptions.iter_due_messages(status, 0))) == [0, 1]
+    subscriptions.remove_subscription(2)
+    due = dict(subscriptions.iter_due_messages(status, 0))
+    assert list(due) == [1] and not due[1].peers.is_running

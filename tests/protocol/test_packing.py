@@ -8,25 +8,35 @@ import pytest
 from epochfence.errors import ProtocolError
 from epochfence.protocol.planning import plan_schedule
 from epochfence.protocol.records import (
+    Acknowledgement,
     Address,
     EpochRecord,
     HardState,
     JobRecord,
     ProgressRecord,
     Schedule,
+    StepValue,
     Term,
     order_holders,
 )
 from epochfence.protocol.schedule import MAX_BATCH_COUNT
-from epochfence.protocol.service_messages import Directive, PackedProposal, Propose, Report, Vote
+from epochfence.protocol.service_messages import (
+    Acknowledge,
+    Directive,
+    PackedProposal,
+    Propose,
+    Report,
+    Vote,
+)
 from epochfence.transport.framing import FrameParser, encode_frame, encode_payload
 from epochfence.transport.packing import (
     FromServiceWire,
     PackedDirective,
     ToServiceWire,
-    pack_message,
+    pack_for_leader,
+    pack_for_service,
     pack_proposal,
-    pack_report,
+    unpack_acknowledgement,
     unpack_message,
     unpack_proposal,
     unpack_report,
@@ -74,7 +84,7 @@ def test_directory_takes_under_four_bytes_per_rank():
         for group in range(256)
     }
     directive = Directive(3, 1, None, is_held=True, addresses=directory)
-    packed = send_and_receive(pack_message(directive), FromServiceWire)
+    packed = send_and_receive(pack_for_leader(directive), FromServiceWire)
     assert unpack_message(packed) == directive
     assert len(encode_frame(packed)) < 4 * 256 * 64
 
@@ -93,8 +103,20 @@ def test_equal_records_of_reports_are_decoded_once(is_vote):
     report = Report(membership, ProgressRecord(), 1, "job", (), ("layout",), 0, {}, 9)
     message = Vote(report, is_blocked=True) if is_vote else report
     first, second = (
-        unpack_report(send_and_receive(pack_report(message), ToServiceWire)) for _ in range(2)
+        unpack_report(send_and_receive(pack_for_service(message), ToServiceWire)) for _ in range(2)
     )
     assert first == second == message
     first, second = (first.report, second.report) if is_vote else (first, second)
     assert first.membership.epoch is second.membership.epoch
+
+
+def test_equal_values_of_acknowledgements_are_decoded_once():
+    def create_message(checksum, batch_index):
+        value = StepValue(4, ("a",) * 63 + (checksum,), ("u",) * 64)
+        return Acknowledge(Acknowledgement(value, 2, 1, batch_index), update_bytes=9)
+
+    sent = [create_message("a", 0), create_message("a", 1), create_message("b", 2)]
+    packed = (send_and_receive(pack_for_service(message), ToServiceWire) for message in sent)
+    received = list(map(unpack_acknowledgement, packed))
+    assert received == sent
+    assert received[0].acknowledgement.value is received[1].acknowledgement.value

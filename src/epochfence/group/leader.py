@@ -42,7 +42,12 @@ from epochfence.system.run_file import read_run
 from epochfence.transport.connection import Connection
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import Channel
-from epochfence.transport.packing import PACKED_TYPES, FromServiceWire, pack_report, unpack_message
+from epochfence.transport.packing import (
+    PACKED_TYPES,
+    FromServiceWire,
+    pack_for_service,
+    unpack_message,
+)
 from epochfence.transport.sockets import connect_async
 
 WELCOME_TIMEOUT_SECONDS = 10.0
@@ -213,7 +218,7 @@ class Leader:
                 return
             if self._history and not isinstance(effect.message, Heartbeat | Vote):
                 self._history.write_event("sent", effect.message)
-            link.connection.send_message(pack_report(effect.message))
+            link.connection.send_message(pack_for_service(effect.message))
 
     def _handle_persisted(self, error: str | None) -> None:
         if error is not None:

@@ -4,12 +4,13 @@ A move keeps the session, and a recall ends it, so the state machine knows nothi
 """
 
 import asyncio
+import itertools
 import logging
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Mapping
 from typing import Any
 
-from epochfence.aggregator.moves import Move, MoveBackoff
+from epochfence.aggregator.moves import MAX_MOVE_SECONDS, Move, MoveBackoff
 from epochfence.aggregator.uplink import ChildLink, Tunnel, Uplink, recall_child
 from epochfence.protocol.discovery import MoveSession
 from epochfence.protocol.records import Address
@@ -23,6 +24,7 @@ RECALL_SILENCE_SECONDS = 0.5
 """A group is recalled at the second review after this silence, or after half of its timeout."""
 MAX_RECALL_COUNT = 256
 MAX_MOVE_COUNT = 256
+UNREACHABLE_ATTEMPT_COUNT = 5
 
 
 class ServiceAggregators:
@@ -76,9 +78,13 @@ class ServiceAggregators:
 
     async def _admit_uplink(self, uplink: Uplink[Any], host: Hello, group_count: int) -> None:
         """Without recalls, the silence of an aggregator would remove its groups."""
-        if not await recall_child(host.address, self._credentials):
-            logger.warning("not using the aggregator of unreachable leader %s", host.address)
-        elif registration := uplink.registration:
+        for attempt_count in itertools.count(1):
+            if uplink.registration is None or await recall_child(host.address, self._credentials):
+                break
+            if attempt_count == UNREACHABLE_ATTEMPT_COUNT:
+                logger.warning("not using the aggregator of unreachable leader %s", host.address)
+            await asyncio.sleep(min(attempt_count, MAX_MOVE_SECONDS))
+        if registration := uplink.registration:
             groups = range(host.group, min(registration.children.stop, group_count))
             self._addresses |= dict.fromkeys(groups, (uplink, registration.address))
             self._hosts = (self._hosts - set(groups)) | {host.group}

@@ -62,7 +62,14 @@ from epochfence.transport.connection import Connection, is_process_dead
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import Channel, ClientRefusedError
 from epochfence.transport.listener import accept_clients
-from epochfence.transport.packing import PackedReport, ToServiceWire, pack_message, unpack_report
+from epochfence.transport.packing import (
+    PackedAcknowledge,
+    PackedReport,
+    ToServiceWire,
+    pack_for_leader,
+    unpack_acknowledgement,
+    unpack_report,
+)
 from epochfence.transport.peer_log import PeerLog
 from epochfence.transport.sockets import raise_file_limit
 from epochfence.transport.tcp_progress import count_queued_connections
@@ -282,6 +289,8 @@ class QuorumServer:
             self._aggregators.review_sessions(self._machine.state, time.monotonic())
 
     def _handle_message(self, connection_id: int, message: Any) -> None:
+        if type(message) is PackedAcknowledge:
+            message = unpack_acknowledgement(message)
         if type(message) in STEP_MESSAGE_TYPES:  # Their effects follow the end of the read.
             self._machine.handle_message(connection_id, message, time.monotonic())
             return
@@ -424,7 +433,7 @@ class QuorumServer:
 
     def _send_message(self, connection_ids: tuple[int, ...], message: FromService) -> None:
         links = self._iter_connections(connection_ids)
-        self._unflushed_uplinks.update(queue_broadcast(links, pack_message(message)))
+        self._unflushed_uplinks.update(queue_broadcast(links, pack_for_leader(message)))
 
     def _flush_uplinks(self) -> None:
         while self._unflushed_uplinks:

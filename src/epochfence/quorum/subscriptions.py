@@ -37,8 +37,10 @@ class Subscriptions:
         self._failed_counts = Counter[tuple[int, int]]()
         """Both sum the reports by their `runs`."""
         self._expected_groups: dict[int, int] | None = None
-        self._peers: dict[tuple[tuple[int, int] | None, bool], PeerPrograms] = {}
+        self._peers: dict[tuple[tuple[int, int], bool], PeerPrograms] = {}
         """This caches the summaries by the `runs` and the `is_running` of their receivers."""
+        self._previous_peers: dict[tuple[tuple[int, int], bool], PeerPrograms] = {}
+        """These are the last ones that were computed."""
         self._states: dict[int, GroupState] = {}
         self._job_key: tuple[object, ...] = ()
         self._changed_groups: set[int] = set()
@@ -48,7 +50,7 @@ class Subscriptions:
     def record_report(self, connection: int, report: ProgramReport | None) -> None:
         if report == self._reports.get(connection):
             return
-        self._expected_groups, self._peers, self._is_job_changed = None, {}, True
+        self._expected_groups, self._peers = None, {}
         for each, sign in ((self._reports.pop(connection, None), -1), (report, 1)):
             if each and each.runs:
                 self._running_counts += {each.runs: sign * each.is_running}
@@ -66,17 +68,20 @@ class Subscriptions:
         """The launchers of the job's next command share no run with this one."""
         if (own := self._reports.get(connection)) is None or own.runs is None:
             return PeerPrograms()
-        if known := self._peers.get((own.runs, own.is_running)):
-            return known
-        first, last = own.runs
+        return self._peers.get(key := (own.runs, own.is_running)) or self._compute_peers(key)
+
+    def _compute_peers(self, key: tuple[tuple[int, int], bool]) -> PeerPrograms:
+        (first, last), is_running = key
         running, failed = self._running_counts, self._failed_counts
         shared = [runs for runs in running | failed if runs[0] <= last and first <= runs[1]]
-        self._peers[own.runs, own.is_running] = summary = PeerPrograms(
+        self._peers[key] = summary = PeerPrograms(
             max((runs[1] for runs in shared), default=last),
-            sum(running[runs] for runs in shared) > own.is_running,
+            sum(running[runs] for runs in shared) > is_running,
             sum(failed[runs] for runs in shared),
             self._drained_count,
         )
+        self._is_job_changed |= summary != self._previous_peers.get(key, summary)
+        self._previous_peers[key] = summary
         return summary
 
     def __bool__(self) -> bool:
@@ -92,7 +97,7 @@ class Subscriptions:
         self._drained_count = sum(group < status.group_count for group in self._drained)
         self._all_states = frozenset(self._states.values())
         if drained_count != self._drained_count:
-            self._peers, self._is_job_changed = {}, True
+            self._peers = {}
 
     def _load_status(self, status: Status) -> None:
         previous, self._status = self._status, status
@@ -172,6 +177,8 @@ class Subscriptions:
     def iter_due_messages(self, status: Status, now: float) -> Iterator[tuple[int, LauncherStatus]]:
         """Other methods may be called between two messages, and each has the newest status."""
         self._load_status(status)
+        for key in self._previous_peers.keys() - self._peers.keys():
+            self._compute_peers(key)
         is_job_changed, changed_groups = self._is_job_changed, self._changed_groups
         self._is_job_changed, self._changed_groups = False, set()
         candidates = [

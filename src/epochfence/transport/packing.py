@@ -20,8 +20,10 @@ from epochfence.protocol.records import (
     Message,
     RestorePoints,
     ScheduleRevision,
+    StepValue,
 )
 from epochfence.protocol.service_messages import (
+    Acknowledge,
     Directive,
     FromService,
     PackedProposal,
@@ -34,6 +36,7 @@ from epochfence.transport.framing import MAX_FRAME_BYTES, encode_payload
 
 MIN_PACKED_ADDRESS_COUNT = 256
 MIN_PACKED_GROUP_COUNT = 16
+MIN_PACKED_RANK_COUNT = 8
 
 
 class PackedDirective(Message, frozen=True):
@@ -48,13 +51,21 @@ class PackedReport(Message, frozen=True):
     """The report's records that list all groups. The service decodes equal ones only once."""
 
 
-ToServiceWire = ToService | PackedReport | MoveSession
+class PackedAcknowledge(Message, frozen=True):
+    message: Acknowledge
+    value: bytes
+    """This has all ranks' checksums. The service decodes equal values only once."""
+
+
+ToServiceWire = ToService | PackedReport | PackedAcknowledge | MoveSession
 FromServiceWire = FromService | PackedDirective | MoveSession
 PACKED_TYPES = frozenset({PackedProposal, PackedDirective})
 _Records = tuple[
     EpochRecord | None, tuple[EpochRecord, ...], ScheduleRevision | None, RestorePoints
 ]
 _records_decoder = msgspec.msgpack.Decoder(_Records)
+_value_decoder = msgspec.msgpack.Decoder(StepValue)
+_EMPTY_VALUE = StepValue(0, (), ())
 _columns_decoder = msgspec.msgpack.Decoder(tuple[dict[int, int], list[str], list[int]])
 _Deltas = list[int]
 _decoder = msgspec.msgpack.Decoder(
@@ -103,7 +114,7 @@ def unpack_proposal(packed: PackedProposal) -> Propose:
     return replace(message, proposal=record)
 
 
-def pack_message(message: FromService) -> FromServiceWire:
+def pack_for_leader(message: FromService) -> FromServiceWire:
     """Return the wire form of a message to leaders."""
     if type(message) is Propose:
         return pack_proposal(message)
@@ -136,8 +147,13 @@ def unpack_message(packed: PackedProposal | PackedDirective) -> Propose | Direct
     return replace(packed.directive, addresses=directory)
 
 
-def pack_report(message: ToService) -> ToServiceWire:
+def pack_for_service(message: ToService) -> ToServiceWire:
     """Return the wire form of a leader's message."""
+    if type(message) is Acknowledge:
+        value = message.acknowledgement.value
+        if len(value.checksums) < MIN_PACKED_RANK_COUNT:
+            return message
+        return PackedAcknowledge(_replace_value(message, _EMPTY_VALUE), encode_payload(value))
     report = message.report if type(message) is Vote else message
     if type(report) is not Report:
         return message
@@ -151,6 +167,23 @@ def pack_report(message: ToService) -> ToServiceWire:
     return PackedReport(
         replace(message, report=report) if type(message) is Vote else report, records
     )
+
+
+def _replace_value(message: Acknowledge, value: StepValue) -> Acknowledge:
+    return replace(message, acknowledgement=replace(message.acknowledgement, value=value))
+
+
+@lru_cache(4)
+def _decode_value(data: bytes) -> StepValue:
+    try:
+        return _value_decoder.decode(data)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ProtocolError(f"packed acknowledgement is invalid: {error}") from error
+
+
+def unpack_acknowledgement(packed: PackedAcknowledge) -> Acknowledge:
+    """Raises ProtocolError."""
+    return _replace_value(packed.message, _decode_value(packed.value))
 
 
 def _replace_records(report: Report, records: _Records) -> Report:
