@@ -206,6 +206,7 @@ def test_messages_in_a_tunnel_wait_for_the_last_direct_one(is_tunnel_closed):
     state.groups[1].session.connection, state.groups[1].session.report = 5, object()
     service = aggregators.ServiceAggregators(Credentials(""), {5: direct}, attach_tunnel)
     service._addresses[1] = (uplink, Address("host", 1))
+    service._movable.add(1)
     service.review_sessions(state, 0.0)
     move = replace(direct.messages.pop(), is_offer=False)
     tunnel = aggregators.Tunnel(uplink, 0)

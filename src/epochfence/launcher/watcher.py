@@ -163,8 +163,9 @@ class StatusWatcher:
 
     async def _request_status(self) -> LauncherStatus | None:
         requested_at, backoff = time.monotonic(), self.locator.backoff
-        # When thousands of launchers start, a short timeout would waste each completed handshake.
-        timeout = REQUEST_TIMEOUT_SECONDS + (0.0 if self.status else backoff.get_delay_limit())
+        # With thousands of launchers, a short timeout would waste each completed handshake.
+        may_be_large = self.status is None or self.refresh_seconds > REQUEST_TIMEOUT_SECONDS
+        timeout = REQUEST_TIMEOUT_SECONDS + may_be_large * backoff.get_delay_limit()
         try:
             answer = await self.send_command(Subscribe(self._groups), timeout)
         except RefusedError as error:
@@ -180,7 +181,7 @@ class StatusWatcher:
             self._refusal = str(error)
             return None
         if not isinstance(answer, LauncherStatus):
-            if self.status is None and (seconds := time.monotonic() - requested_at) >= timeout:
+            if may_be_large and (seconds := time.monotonic() - requested_at) >= timeout:
                 backoff.record_attempt(seconds, is_successful=False)
             return None
         self._record_status(answer, requested_at)

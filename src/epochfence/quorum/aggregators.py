@@ -39,8 +39,9 @@ class ServiceAggregators:
         self._attach_tunnel = attach_tunnel
         self.uplinks: set[Uplink[Any]] = set()
         self._addresses: dict[int, tuple[Uplink[Any], Address]] = {}
-        """By group, its aggregator. The host's own session stays direct."""
-        self._hosts: set[int] = set()
+        """By group, the aggregator of its launchers, and of its leader unless that is the host."""
+        self._movable: set[int] = set()
+        """These are the children of the hosts that a recall has reached."""
         self._tunneled: set[int] = set()
         """A group stays here after its tunnel has closed, which it may not have noticed."""
         self._backoffs = defaultdict[int, MoveBackoff](MoveBackoff)
@@ -72,11 +73,14 @@ class ServiceAggregators:
         is_known = state is not None and 0 <= host < len(state.groups)
         if state and is_known and (hello := state.groups[host].session.hello):
             self.uplinks.add(uplink)
-            self._start_task(self._admit_uplink(uplink, hello, len(state.groups)))
+            groups = range(host, min(registration.children.stop, len(state.groups)))
+            self._addresses |= dict.fromkeys(groups, (uplink, registration.address))
+            self._movable.difference_update(groups)
+            self._start_task(self._admit_uplink(uplink, hello, groups[1:]))
         else:
             uplink.close()
 
-    async def _admit_uplink(self, uplink: Uplink[Any], host: Hello, group_count: int) -> None:
+    async def _admit_uplink(self, uplink: Uplink[Any], host: Hello, children: range) -> None:
         """Without recalls, the silence of an aggregator would remove its groups."""
         for attempt_count in itertools.count(1):
             if uplink.registration is None or await recall_child(host.address, self._credentials):
@@ -84,10 +88,8 @@ class ServiceAggregators:
             if attempt_count == UNREACHABLE_ATTEMPT_COUNT:
                 logger.warning("not using the aggregator of unreachable leader %s", host.address)
             await asyncio.sleep(min(attempt_count, MAX_MOVE_SECONDS))
-        if registration := uplink.registration:
-            groups = range(host.group, min(registration.children.stop, group_count))
-            self._addresses |= dict.fromkeys(groups, (uplink, registration.address))
-            self._hosts = (self._hosts - set(groups)) | {host.group}
+        if uplink.registration:
+            self._movable.update(children)
 
     def record_hello(self, hello: Hello) -> None:
         """Every session starts on a direct connection."""
@@ -107,7 +109,7 @@ class ServiceAggregators:
 
     def _offer_moves(self, state: JobState, now: float) -> None:
         offer_count = 0
-        for group_id in self._addresses.keys() - self._tunneled - self._hosts:
+        for group_id in (self._movable - self._tunneled) & self._addresses.keys():
             session, backoff = state.groups[group_id].session, self._backoffs[group_id]
             if now < backoff.retry_at or session.connection is None or session.report is None:
                 continue
