@@ -15,7 +15,11 @@ from jobs.trainer import Trainer
 
 from epochfence import RefusedError, Replica, StepRefusedError
 from epochfence.member.settings import SettingKeywords
-from epochfence.protocol.records import Address
+from epochfence.protocol.discovery import ServiceInfo
+from epochfence.protocol.records import Address, JobRecord, Term
+from epochfence.protocol.service_messages import Resize
+from epochfence.quorum.epochs.resizing import find_growth_error
+from epochfence.quorum.service import ServiceMachine
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.transport import sockets
 from epochfence.transport.client import fetch_status
@@ -273,3 +277,14 @@ def test_stall_timeout(create_job, tmp_path):
         with pytest.raises(StepRefusedError, match=f"unreachable: {quorum}"):
             next(replica.iter_steps(1))
         assert time.monotonic() - start_time > 1
+
+
+def test_command_group_count_of_a_fenced_service_limits_a_growth():
+    machine = ServiceMachine(QuorumSettings(3, 2), [], 1, 0.0)
+    machine._become_standby("fenced")
+    info = ServiceInfo(Term(2, 2), "job", True, True, (), QuorumSettings(6, 4).get_copied_values())
+    machine.handle_peer_answer(Address("peer", 1), info, 0.0)
+    state = machine._role.create_state((), 0.0)
+    state.adopt_size(JobRecord("job", 3, 2, ("layout",)))
+    state.recovery.record_standby()
+    assert "with --groups 3, it would start" in find_growth_error(state, Resize(6, 4))

@@ -97,6 +97,8 @@ class QuorumSettings:
     """If set, the run id that a member or launcher without a job must have."""
     inherited_settings: tuple[str, ...] = ()
     """The names of the fields that yield to a stored job's record."""
+    command_group_count: int | None = None
+    """A service that was fenced inherits `group_count`, but its next start has this --groups."""
 
     def __post_init__(self) -> None:
         batch_count = get_max_batch_count(self.batch_counts, 1)

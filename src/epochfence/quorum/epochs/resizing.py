@@ -32,7 +32,8 @@ def resize_job(job: JobRecord, command: Resize, epoch_number: int) -> JobRecord:
 
 def find_growth_error(state: JobState, command: Resize) -> str | None:
     """A service creates a job if the groups of its own options are empty, whatever others hold."""
-    option, count = state.options.group_count, command.group_count
+    option = state.options.command_group_count or state.options.group_count
+    count = command.group_count
     if count <= max(option, state.settings.group_count) or command.is_service_command_updated:
         return None
     if state.recovery.is_exclusive:
