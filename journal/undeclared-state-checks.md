@@ -89,6 +89,9 @@ two groups at first compared their first warm-ups. That admitted a seeded genera
 all of which the calibration had refused. The previous process's samples cannot replace the peer, since none is a new process's result on this state. A rank now
 stores its result and exits, and its successor decides. A noisy program pays one restart for that.
 
+The probe at first ran at every restart of a noisy or group-dependent program, and each cost all survivors one computation. The learner and both
+members now store a difference, and a later learner asks its two members before it requests a probe.
+
 ## epochfence verify
 
 Members block in the notification of the chosen saved step, so the kill has no race and the program needs no option

@@ -105,6 +105,18 @@ def test_correct_program_is_admitted(start_job, source, warmup_counts):
     assert min(steps) > 1 and len(steps) in warmup_counts
 
 
+@pytest.mark.parametrize(("source", "group_size"), [("group", 2), ("noise", 1)])
+def test_only_the_first_restart_makes_a_member_compute_a_probe(start_job, source, group_size):
+    job = start_job(ScaledTrainer, source=source, group_count=4, group_size=group_size)
+    job.wait_for_more_steps()
+    rejoin_group(job, 3)
+    for group in (0, 1, 2):
+        start_time = time.time()
+        rejoin_group(job, group)
+        warmups = job.get_events("compute", start_time, is_warmup=True)
+        assert {event.group for event in warmups} == {group}
+
+
 def test_changed_program_is_admitted_without_a_comparison(start_job):
     job = start_job(ScaledTrainer)
     job.wait_for_more_steps()

@@ -226,9 +226,15 @@ class LearnerCheck(_RepetitionCheck):
 
     def _review_comparison(self, result: ranks.WarmupCompared) -> None:
         assert self._compared is not None
-        target, group, _ = self._compared
+        target, group, sources = self._compared
         if self.phase is CheckPhase.CONFIRMING and result.outcome is CheckOutcome.EQUAL:
             self._refuse_program(is_stored=True)
+        elif self.phase is CheckPhase.CONFIRMING and result.outcome is CheckOutcome.DIFFERENT:
+            assert self._prober is not None
+            for rank in self._context.joined_ranks:
+                members = sources[group][rank], sources[self._prober][rank]
+                self._context.send_command(rank, ranks.RecordMemberDifference(members))
+            self._end_check()
         elif self.phase is CheckPhase.CONFIRMING or result.outcome is CheckOutcome.EQUAL:
             self._end_check()
         elif result.outcome is CheckOutcome.UNAVAILABLE:

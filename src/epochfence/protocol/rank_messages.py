@@ -287,6 +287,12 @@ class CompareWarmup(Message, frozen=True):
     state_checksum: str
 
 
+class RecordMemberDifference(Message, frozen=True):
+    """Two members differ on one batch. The rank and `members` store that, so no probe follows."""
+
+    members: tuple[Address, ...]
+
+
 class RecordRefusal(Message, frozen=True):
     """The warm-up check has refused the program, and the rank stores that for its restarts."""
 
@@ -476,6 +482,7 @@ RankCommand = (
     | Rollback | Heal | Follow | AbortTransfers | WriteStripe | Retain | DescribeState | Finish
     | CopyStripe | KeepStripes | ScheduleRevision | ProbeLinks | LogWarning
     | GrantReplay | RestartReplay
+    | RecordMemberDifference
     | RequireRestart | CompareRepetition | CompareMembers | CompareWarmup | RecordRefusal
     | LogStack | PrepareSource | Release | Refusal | Ping | ReplacementNotice
     | UploadStripe | UseAggregator

@@ -298,6 +298,8 @@ class RankExecutor:
                 self.threads.read_state(lambda: self._send_reply(messages.TensorDigests(digest())))
             case ranks.CompareRepetition():
                 self.threads.read_state(partial(self.warmup_check.compare_repetition, effect))
+            case ranks.RecordMemberDifference():
+                self.warmup_check.record_member_difference(effect)
             case ranks.RequireRestart():
                 self.fail(RestartRequiredError(effect.reason))
             case ranks.CompareWarmup() | ranks.CompareMembers():

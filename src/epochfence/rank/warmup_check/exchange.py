@@ -25,24 +25,27 @@ class SampleRequest(Record, frozen=True):
     program_digest: str
     inputs: ComputationInputs | None
     """None requests a probe: the member's warm-up on a batch of `probed_group`."""
-    probed_group: int = 0
+    probed_group: int | None = None
+    """Without it and `inputs`, the processes only exchange `do_members_differ`."""
     probe_after_step: int = 0
+    do_members_differ: bool = False
 
 
 class SampleResponse(Record, frozen=True):
     sample: ResultSample | None = None
     is_pending: bool = False
     """The member has not finished the requested step, so the learner repeats its request."""
+    do_members_differ: bool = False
 
 
-def fetch_sample(
+def fetch_response(
     address: Address,
     token: Token,
     request: SampleRequest,
     cancelled: threading.Event,
     timeout: float,
-) -> ResultSample | None:
-    """Return None if the member has no such sample after `timeout` seconds, or is unreachable."""
+) -> SampleResponse:
+    """The response is empty if the member is unreachable, or has no sample after `timeout`."""
     deadline = time.monotonic() + timeout
     try:
         with connect_blocking(address, Channel.SAMPLES, token, TIMEOUT_SECONDS) as connection:
@@ -52,10 +55,10 @@ def fetch_sample(
                 response = receive_frame(connection, SampleResponse, MAX_FRAME_BYTES)
                 is_overdue = time.monotonic() > deadline
                 if not response.is_pending or is_overdue or cancelled.wait(POLL_SECONDS):
-                    return response.sample
+                    return response
     except (OSError, EpochfenceError) as error:
         logger.debug("cannot fetch a sample from %s: %r", address, error)
-        return None
+        return SampleResponse()
 
 
 class SampleServer:

@@ -21,6 +21,8 @@ class CheckRecord(msgspec.Struct, frozen=True):
     """The first result of a new process whose repetitions varied without a direction."""
     is_noisy: bool = False
     """Two new processes have computed different results from the same inputs."""
+    do_members_differ: bool = False
+    """A probe has shown noise or a dependence on the group, so another one would only cost time."""
     format: int = FORMAT_VERSION
 
 

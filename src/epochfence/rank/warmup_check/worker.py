@@ -6,6 +6,8 @@ from collections import deque
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from epochfence.errors import ProgramRefusedError
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol.member_settings import MemberSettings
@@ -60,11 +62,14 @@ class WarmupCheckWorker:
         self._get_head, self._send_reply = get_head, send_reply
         self._has_partial_warmups = settings.has_partial_warmups
         self._path, self._program_digest = settings.data_directory / FILE_NAME, ""
+        self._record_lock, self._do_members_differ = threading.Lock(), False
         if self.is_enabled:
             self._program_digest = compute_program_digest(environment)
             record = read_record(self._path)
-            if record.refusal and record.program_digest == self._program_digest:
-                raise ProgramRefusedError(f"{record.refusal} (recorded in {self._path})")
+            if record.program_digest == self._program_digest:
+                if record.refusal:
+                    raise ProgramRefusedError(f"{record.refusal} (recorded in {self._path})")
+                self._do_members_differ = record.do_members_differ
         self._tensor_names: list[str] | None = None
         """The tensors that are sampled. The first computation selects them."""
         self._current = (0, RawSample())
@@ -126,8 +131,12 @@ class WarmupCheckWorker:
         head = self._get_head()
         if head is None or request.program_digest != self._program_digest:
             return SampleResponse()
+        if request.do_members_differ:
+            self._store_member_difference()
         history = self._history.copy()
         if request.inputs is None:
+            if request.probed_group is None:
+                return SampleResponse(do_members_differ=self._do_members_differ)
             for entry in reversed(history):
                 is_probe = entry.command.probed_group == request.probed_group
                 if is_probe and entry.command.step > request.probe_after_step:
@@ -161,9 +170,9 @@ class WarmupCheckWorker:
             outcome = CheckOutcome.EQUAL
         elif is_new and stored and stored.inputs == own.inputs:
             outcome = CheckOutcome.DIFFERENT
-            write_record(self._path, CheckRecord(digest, is_noisy=True))
+            self._update_record(first_repetition=None, is_noisy=True)
         elif is_new:
-            write_record(self._path, CheckRecord(digest, first_repetition=own))
+            self._update_record(first_repetition=own)
         self._send_reply(ranks.WarmupCompared(command.request_id, outcome))
 
     def compare_samples(self, command: ranks.CompareWarmup | ranks.CompareMembers) -> None:
@@ -172,10 +181,13 @@ class WarmupCheckWorker:
         latest = self._history[-1]
 
         def fetch_sample(source: Address, request: SampleRequest) -> ResultSample | None:
-            return exchange.fetch_sample(source, self._token, request, cancelled, timeout)
+            return exchange.fetch_response(source, self._token, request, cancelled, timeout).sample
 
         def fetch_pair() -> tuple[ResultSample | None, ResultSample | None]:
-            if self._has_partial_warmups and isinstance(command, ranks.CompareWarmup):
+            if isinstance(command, ranks.CompareMembers):
+                self._exchange_member_difference((command.source, command.prober))
+            is_partial = self._has_partial_warmups and isinstance(command, ranks.CompareWarmup)
+            if is_partial or self._do_members_differ:
                 return None, None
             first: ResultSample | None
             if isinstance(command, ranks.CompareWarmup):
@@ -203,5 +215,31 @@ class WarmupCheckWorker:
 
         threading.Thread(target=report_comparison, name="epochfence-samples", daemon=True).start()
 
+    def record_member_difference(self, command: ranks.RecordMemberDifference) -> None:
+        def share_difference() -> None:
+            self._store_member_difference()
+            self._exchange_member_difference(command.members)
+
+        threading.Thread(target=share_difference, name="epochfence-samples", daemon=True).start()
+
+    def _exchange_member_difference(self, members: tuple[Address, ...]) -> None:
+        for member in members:
+            request = SampleRequest(self._program_digest, None, None, 0, self._do_members_differ)
+            response = exchange.fetch_response(member, self._token, request, threading.Event(), 0)
+            if response.do_members_differ:
+                self._store_member_difference()
+
+    def _store_member_difference(self) -> None:
+        if not self._do_members_differ:
+            self._do_members_differ = True
+            self._update_record(do_members_differ=True)
+
     def record_refusal(self, reason: str) -> None:
-        write_record(self._path, CheckRecord(self._program_digest, reason))
+        self._update_record(refusal=reason)
+
+    def _update_record(self, **fields: object) -> None:
+        with self._record_lock:
+            record = read_record(self._path)
+            if record.program_digest != self._program_digest:
+                record = CheckRecord(self._program_digest)
+            write_record(self._path, replace(record, **fields))
