@@ -40,4 +40,10 @@ The pipeline's gradient in 0.2.2 is not divided by the token count. A division w
 recipe. Each batch's gradient is multiplied by the step's batch count instead, so that the mean is torchtitan's sum.
 
 In the tests, losses and gradient norms are within 10⁻⁶ of torchtitan's, and sampled weights within 2 × 10⁻⁷. They narrow the debug models, and fork
-all ranks from one process, since the imports take 9 s of CPU time.
+all ranks from one process, since the imports take 9 s of CPU time. At full width (`TORCHTITAN_FULL_WIDTH=1` for the test's program), both models had the same
+bounds through a kill, except for gradient norms within 2 × 10⁻⁵, and DeepSeek's biases were equal.
+
+DeepSeek with tensor parallelism first looked like a bug here, with a gradient norm 10⁻⁴ from the unsharded reference's. torchtitan's own tensor-parallel ranks end with
+different biases, and each rank of the job equals the same rank of that run.
+
+The token counts are state, so they are in exports, which `load_export` then refused for a plain model. `load_weights` declares them while it loads.

@@ -2,6 +2,7 @@
 
 import json
 import os
+import subprocess
 import sys
 from pathlib import Path
 
@@ -12,12 +13,12 @@ import torchtitan_on_cpu  # noqa: F401
 # isort: split
 import torch
 import torchtitan.train
+from debug_models import narrow_debug_models
 from torchtitan.components.lr_scheduler import LRSchedulersContainer
 from torchtitan.config import ConfigManager
-from torchtitan.models.llama3 import llama3_args
 
 from epochfence import ConfigurationError
-from epochfence.torchtitan import Trainer
+from epochfence.torchtitan import Trainer, load_weights
 
 
 class CustomStepTrainer(Trainer):
@@ -41,8 +42,13 @@ TRAINER_CLASSES = {c.__name__: c for c in (Trainer, CustomStepTrainer, CustomSch
 
 def create_trainer(trainer_class, *arguments):
     """Selective checkpointing counts layers across models, and would wrap every other model's."""
-    arguments = [sys.argv[1], "--activation_checkpoint.mode=none", *arguments]
-    return trainer_class(ConfigManager().parse_args(arguments))
+    arguments = (
+        sys.argv[1],
+        "--model.name=deepseek_v3",
+        "--activation_checkpoint.mode=none",
+        *arguments,
+    )
+    return trainer_class(ConfigManager().parse_args(list(arguments)))
 
 
 def save_checkpoint():
@@ -50,13 +56,23 @@ def save_checkpoint():
     options = ("--checkpoint.enable", "--checkpoint.no_last_save_model_only", "--training.steps=1")
     trainer = create_trainer(torchtitan.train.Trainer, *options, "--checkpoint.folder=stored")
     trainer.train()
-    return trainer.model_parts[0].state_dict()
+    return list(trainer.model_parts[0].parameters())
+
+
+def check_export(expected_model):
+    command = [sys.executable, "-m", "epochfence", "export", "--data-dir=data", "--output=export"]
+    environment = {name: value for name, value in os.environ.items() if "EPOCHFENCE" not in name}
+    subprocess.run(command, env=environment, check=True, timeout=120)
+    (model,) = create_trainer(torchtitan.train.Trainer).model_parts
+    load_weights("export", model)
+    assert model.layers["1"].moe.expert_bias.any()
+    torch.testing.assert_close(model.state_dict(), expected_model.state_dict(), rtol=0, atol=0)
 
 
 os.environ.update(RANK="0", LOCAL_RANK="0", GLOO_SOCKET_IFNAME="lo")
 store = torch.distributed.HashStore()
 torch.distributed.init_process_group("gloo", store=store, rank=0, world_size=1)
-vars(llama3_args["debugmodel"]).update(dim=32, n_heads=4, n_layers=1, multiple_of=32)
+narrow_debug_models()
 stored_weights, results = save_checkpoint(), {}
 for configuration in sys.argv[2:]:
     class_name, *arguments = configuration.split()
@@ -66,7 +82,8 @@ for configuration in sys.argv[2:]:
     except ConfigurationError as error:
         results[configuration] = str(error)
     else:
-        weights = trainer.model_parts[0].state_dict()
-        has_stored_weights = all(map(torch.equal, weights.values(), stored_weights.values()))
+        (model,) = trainer.model_parts
+        has_stored_weights = all(map(torch.equal, model.parameters(), stored_weights))
         results[configuration] = f"{trainer.step=}, {has_stored_weights=}"
+        check_export(model)
 Path("results.json").write_text(json.dumps(results))

@@ -44,7 +44,7 @@ def run_configurations(workspace, *configurations):
     return json.loads((workspace.directory / "results.json").read_text())
 
 
-def test_refusals_and_initial_weights(workspace):
+def test_refusals_initial_weights_and_export(workspace):
     results = run_configurations(workspace, *EXPECTED_RESULTS)
     for configuration, expected in EXPECTED_RESULTS.items():
         assert expected in results[configuration], configuration

@@ -17,6 +17,7 @@ if (_version := importlib.metadata.version("torchtitan")) != _SUPPORTED_VERSION:
         f"{_SUPPORTED_VERSION}; install epochfence with the [torchtitan] extra"
     )
 
+from epochfence.torchtitan.export import load_weights  # noqa: E402
 from epochfence.torchtitan.trainer import Trainer  # noqa: E402
 
-__all__ = ["Trainer"]
+__all__ = ["Trainer", "load_weights"]
