@@ -27,8 +27,8 @@ import numpy as np
 LAYER_COUNT = 24
 TIMEOUT_SECONDS = 180
 STEADY_STEP_COUNT = 4
-COMPRESSED_TOLERANCE = 0.01
-"""Of the largest element. Adding or omitting a contributor changes most means by more."""
+WINDOW_LENGTH, COMPRESSED_TOLERANCE = 4096, 0.003
+"""For the mean of each window. Adding or omitting a contributor changes most means by more."""
 
 
 def get_factor(batch_index):
@@ -53,15 +53,17 @@ def run_member(arguments):
     applied = {}
 
     def apply_update(state, gradients, step_index):
-        applied[step_index] = [
-            (float(r.min()), float(r.max())) for r in map(divide, gradients.values())
-        ]
+        applied[step_index] = list(map(summarize_factors, gradients.values()))
         applied.pop(step_index - 2, None)
         for name, gradient in gradients.items():
             state[name] += gradient
 
-    def divide(gradient):
-        return gradient / pattern
+    def summarize_factors(gradient):
+        factors = gradient / pattern
+        if arguments.compression:  # Single elements have a quantization error of over 1%.
+            factors = factors[: len(factors) // WINDOW_LENGTH * WINDOW_LENGTH]
+            factors = factors.reshape(-1, WINDOW_LENGTH).mean(axis=1)
+        return float(factors.min()), float(factors.max())
 
     def record_saved_step(saved):
         if not saved.index or saved.index not in applied:
