@@ -39,7 +39,7 @@ a handshake takes several round trips, which matters on longer links than these.
 - **Delaying an early admission until the exchange ends.** It would save the dropped data, a constant. The service can only predict that time, and with a long
   all-reduce the error would exceed the gain.
 
-## The benchmark flattered the earlier figure
+## Result
 
-It killed one group every time. From the sixth crash on, that group's backoff let it prefetch for several steps before its admission, so it never had a long hold.
-Now each crash hits another group.
+The mean over whole runs did not improve. With the benchmark killing another group each time, it was 0.44 and 0.39 s before the changes, and 0.64, 0.38 and 0.43 s
+after them, at loads of 40 to 95. The lead shortens the admissions with a short hold, but most holds are long, and the noise is as large as the gain.

@@ -22,6 +22,9 @@ One level up to 32 groups would avoid short rows, but an earlier measurement had
 | A survivor that lacks one of its own results fails at once, but the service waited until all others had asked 18 sources for their inventories. | That survivor says so, and the service starts the next epoch. A wrong report would only repeat an unsaved step, and the simulator sends some. | The futile repairs took 0.16 to 0.24 s, in exactly the crashes that lose the most. |
 | A repair waited for its slowest request. One member of 19 took 0.94 s instead of 0.52 s, and another 1.23 s instead of 0.64 s. A stopped flow cost 2 s in each of up to three rounds. | Idle sources repeat the open requests once nothing has arrived for twice the time that they should take. The requesting side also has the short retransmission timeout. | A test with a stopped source ends at once instead of at its timeout. The tails were 0.4 to 0.6 s in three of four traced repairs. |
 
+With both, three runs of 8 crashes had means of 0.50, 0.56 and 0.53 s, and maxima of 0.91, 1.16 and 0.78 s. Two shorter runs before them had means of 0.50 and 0.58 s, so the
+gain in the mean is within the noise.
+
 ## The stall of 5.2 s
 
 It did not recur in 18 traced crashes of the unchanged code, half of them between 0.66 and 0.76 T, where it had occurred. The longest was 1.2 s.
@@ -31,3 +34,4 @@ It did not recur in 18 traced crashes of the unchanged code, half of them betwee
 - A member whose repair fails fetches the update in the next epoch. I forced that three times, and it took 1.1 to 1.3 s.
 
 Two silent requests and one inventory timeout add up to 5 s, and that is the tail which is now removed.
+It did not occur in the 24 crashes after the change either.
