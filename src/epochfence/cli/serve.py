@@ -81,7 +81,7 @@ def run_service(
     job_options: JobOptions,
 ) -> None:
     """Run the quorum service until SIGTERM or SIGINT."""
-    gc.set_threshold(GC_THRESHOLD, 1, 1)
+    gc.set_threshold(0)  # A collection during the imports would delay a restart by 20 ms.
     from epochfence.monitoring.access import load_tls_context
     from epochfence.monitoring.logs import configure_logging
     from epochfence.protocol.records import parse_address
@@ -123,6 +123,7 @@ def run_service(
             settings, listener, data_directory, token, history_directory, standby, run_id
         )
         gc.freeze()
+        gc.set_threshold(GC_THRESHOLD, 1, 1)
         uvloop.run(_serve_until_signal(server, is_supervised, http_address, token, tls_context))
 
 
