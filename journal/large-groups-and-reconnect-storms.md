@@ -48,6 +48,6 @@ clients and 1 s steps. The service has half a core from its restart on. The runs
 | Seconds from the restart to a saved step | over 35, 13, 11 | 32, 18, 8 |
 | Result | Twice the service did not answer, and once it had removed 668 healthy groups. | No group was removed. |
 
-The restart is not faster, and is far from its target of 2 s. Launchers still connect to the service individually.
+The restart was not faster, and launchers still connected to the service individually. [Many groups](many-groups.md) continues from here.
 
 **Wrong guess.** The first experiment had 16,384 launchers, whose two connections each exceeded the machine's limit of 20,000 open files.
