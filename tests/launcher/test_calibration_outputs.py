@@ -2,7 +2,7 @@
 
 import sys
 
-from jobs.known_issues import check_promise, parametrize_trigger
+import pytest
 
 PROGRAM = """
 import os, sys, numpy as np
@@ -20,10 +20,8 @@ with Replica(state, lambda state, mean, _: state["weights"].__iadd__(mean["weigh
 """
 
 
-@parametrize_trigger("write", "guarded", "unguarded", "the warm-up check repeats step 1")
+@pytest.mark.parametrize("write", ["guarded", "unguarded"])
 def test_restart_keeps_the_file_of_a_later_step(workspace, write):
     run = workspace.start_command("run", "--groups=1", "--", sys.executable, "-c", PROGRAM, write)
     assert run.wait_for_exit() == 0
-    check_promise(
-        (step_index := int((workspace.directory / "latest").read_text())) == 21, step_index
-    )
+    assert int((workspace.directory / "latest").read_text()) == 21
