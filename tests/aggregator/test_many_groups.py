@@ -101,6 +101,17 @@ def test_faults_of_aggregators_and_a_takeover_remove_only_a_dead_group(job):
     assert "group 15 lost rank 0: its process exited" in status.recent_epochs[-1].cause
 
 
+def test_leaders_keep_their_connections_to_a_standby(job):
+    cluster, _, _ = job
+
+    def has_kept_connections(_):
+        ports = set(list_peer_ports(cluster.standbys[0].process.pid))
+        time.sleep(2.5)  # Each leader probes the standby twice.
+        return len(ports & set(list_peer_ports(cluster.standbys[0].process.pid))) >= GROUP_COUNT
+
+    cluster.wait_until(has_kept_connections)
+
+
 def test_launchers_meet_through_an_aggregator_and_without_it(job):
     cluster, _, pids = job
     watchers = [StatusWatcher(cluster.addresses, Credentials(TOKEN)) for _ in range(2)]
