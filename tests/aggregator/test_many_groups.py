@@ -6,10 +6,12 @@ import signal
 import sys
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from epochfence.group import leader
 from epochfence.launcher.rendezvous import RendezvousClient
 from epochfence.launcher.watcher import StatusWatcher
 from epochfence.member.settings import load_settings
@@ -228,3 +230,16 @@ def test_messages_in_a_tunnel_wait_for_the_last_direct_one(is_tunnel_closed):
     service.handle_move(direct, move)
     assert received == ["early", *["closed"] * is_tunnel_closed]
     assert direct.messages == [move, "closed"]
+
+
+@pytest.mark.parametrize(
+    ("advance_age", "stall_age", "is_closed"), [(0, 60, True), (1, 60, False), (0, 0, False)]
+)
+def test_recall_ends_a_session_unless_its_leader_was_stalled(
+    monkeypatch, advance_age, stall_age, is_closed
+):
+    monkeypatch.setattr(leader, "time", SimpleNamespace(monotonic=lambda: 0.0))
+    link = SimpleNamespace(is_aggregated=True, connection=RecordingLink())
+    own = SimpleNamespace(_sessions={0: link}, _advanced_at=-advance_age, _stalled_at=-stall_age)
+    leader.Leader.leave_aggregator(own)
+    assert link.connection.messages == ["closed"] * is_closed

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import socket
 import time
 from collections.abc import Callable, Mapping
@@ -57,6 +58,8 @@ VOTE_SPREAD_SECONDS_PER_GROUP = 2e-4
 MAX_VOTE_SPREAD_SECONDS = 0.8
 REDIAL_SPREAD_SECONDS_PER_GROUP = 0.005
 STORAGE_RETRY_SECONDS = 1.0
+STALL_SECONDS, STALL_MEMORY_SECONDS = 0.25, 1.0
+"""A leader that has recently not run for this long has caused its own silence."""
 
 
 class RecordStore(Protocol):
@@ -131,6 +134,7 @@ class Leader:
         self._aggregator: AggregatorProcess | None = None
         self._aggregated_groups = range(0)
         self._move_task: asyncio.Task[None] | None = None
+        self._advanced_at, self._stalled_at = time.monotonic(), -math.inf
 
     @property
     def service_address(self) -> Address | None:
@@ -167,6 +171,9 @@ class Leader:
         self._machine.advance(now := time.monotonic())
         self.ranks.advance(now)
         self._maintain_aggregator(now)
+        if now - self._advanced_at > STALL_SECONDS:
+            self._stalled_at = now
+        self._advanced_at = now
         if self._was_responsive and not self._machine.service.is_responsive:
             self._wake_dialers()
         self._was_responsive = self._machine.service.is_responsive
@@ -259,6 +266,10 @@ class Leader:
             self._aggregator.maintain_child(self.service_address, now)
 
     def leave_aggregator(self) -> None:
+        """Handle a recall. The service repeats it if the silence continues."""
+        now = time.monotonic()
+        if now - self._advanced_at > STALL_SECONDS or now - self._stalled_at < STALL_MEMORY_SECONDS:
+            return
         for link in list(self._sessions.values()):
             if link.is_aggregated:
                 link.connection.close()
