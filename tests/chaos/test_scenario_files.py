@@ -20,7 +20,7 @@ KILL = CLUSTER + '[[faults]]\nkind = "kill"\n'
         ("", "`cluster`"),
         ("[cluster\n", "line 1"),
         ('[cluster]\ngroups = "3"', "cluster.groups"),
-        ("[cluster]\ngroups = 4000\ngroup_size = 2", "lightweight_processes"),
+        ("[cluster]\ngroups = 4000\n[workload]\ngroup_size = 2", "lightweight_processes"),
         ("[cluster]\ngroups = 5000", "groups=5000"),
         (CLUSTER + "min_replica = 2", "`min_replica`"),
         (CLUSTER + "min_replicas = 4", "min_replicas=4"),
