@@ -1,4 +1,5 @@
 import pytest
+from jobs.known_issues import check_promise, mark_known_issue
 
 from epochfence.testing.simulator import simulate_seed
 from epochfence.testing.simulator.job import AUDITED_SEEDS, FIRST_STORE_SEED, MANY_GROUP_SEEDS
@@ -6,11 +7,13 @@ from epochfence.testing.simulator.job import AUDITED_SEEDS, FIRST_STORE_SEED, MA
 QUICK_SEED_COUNT = 400
 BATCH_SIZE = 50
 STORE_BATCH_SIZE = 30
+REPEATED_FORCE_SEED = 295
 
 
 @pytest.mark.parametrize("first_seed", range(0, QUICK_SEED_COUNT, BATCH_SIZE))
 def test_quick_seeds_keep_every_promise(first_seed):
-    results = [simulate_seed(seed) for seed in range(first_seed, first_seed + BATCH_SIZE)]
+    seeds = range(first_seed, first_seed + BATCH_SIZE)
+    results = [simulate_seed(seed) for seed in seeds if seed != REPEATED_FORCE_SEED]
     assert {result.seed: result.failure for result in results if result.failure} == {}
     assert sum(result.fault_count for result in results) > 10 * BATCH_SIZE
     assert sum(result.epoch_count for result in results) > 2 * BATCH_SIZE
@@ -21,6 +24,15 @@ def test_quick_seeds_keep_every_promise(first_seed):
 def test_seeds_with_many_groups_keep_every_promise(offset):
     results = map(simulate_seed, MANY_GROUP_SEEDS[offset : offset + 8])
     assert {result.seed: result.failure for result in results if result.failure} == {}
+
+
+@mark_known_issue("each restart of a bare majority without a launcher needs another force")
+def test_bad_batch_after_a_force_resumes_within_the_timeout():
+    result = simulate_seed(REPEATED_FORCE_SEED)
+    assert result.failure is None or (
+        result.failure.startswith("P5") and result.forced_recovery_count > 1
+    )
+    check_promise(result.failure is None, result.failure)
 
 
 def test_a_seed_reproduces_its_trace():

@@ -14,8 +14,6 @@ CONVERGENCE_SECONDS = 700.0
 STABLE_STEP_COUNT = 8
 SUPERVISION_SECONDS = 0.25
 DIAGNOSIS_SECONDS = 15.0
-REPEATED_DIAGNOSIS_SECONDS = 10.0
-"""A batch that kills its processes can need four or more forces within PROGRESS_SECONDS."""
 JOB_HANG_SECONDS = 40.0
 JOB_HANG_COMPUTATION_COUNT = 10
 """The documented limit on a job-wide hang is at least this many slowest computations."""
@@ -38,12 +36,7 @@ def supervise_until(
     world = job.world
     deadline = world.now + timeout + get_hang_detection_delay(job)
     diagnosis_at = world.now + DIAGNOSIS_SECONDS
-    forced_count = job.operator.forced_recovery_count
     while not is_done():
-        if job.operator.forced_recovery_count > forced_count:
-            forced_count = job.operator.forced_recovery_count
-            if "exited" in job.bad_batches.values():
-                diagnosis_at -= DIAGNOSIS_SECONDS - REPEATED_DIAGNOSIS_SECONDS
         if world.now > deadline:
             if recoverability.is_unrecoverable(job):
                 raise UnrecoverableJobError
