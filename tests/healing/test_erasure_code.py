@@ -69,10 +69,7 @@ def test_small_update_is_stored_as_copies(job):
 
 def test_early_write_stores_the_same_bytes(job):
     update, store = store_update(job, groups=[0]), job.holders[1].store
-    batches = [range(1, 200, 2), range(0, 200, 2)]
-    store.write_update(
-        update, Stripe(0, 8, 6), store.write_chunks(update, LINK, Stripe(0, 8, 6), batches)
-    )
+    store.write_update(update, Stripe(0, 8, 6), store.write_chunks(update, LINK, Stripe(0, 8, 6)))
     (first,), (second,) = (holder.store.list_stripe_files() for holder in job.holders[:2])
     assert first.path.read_bytes() == second.path.read_bytes()
 

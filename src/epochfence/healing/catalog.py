@@ -5,8 +5,7 @@ from collections import deque
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
-from epochfence.healing.provisional import ReductionOutput
-from epochfence.state.finished_chunks import FinishedSpans
+from epochfence.healing.provisional import FinishedSpans, ReductionOutput
 from epochfence.state.manifest import ChunkSet, Manifest
 from epochfence.state.shard import Shard
 from epochfence.state.update import Update

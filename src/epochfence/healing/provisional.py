@@ -6,9 +6,10 @@ It has the dense tensors only, since the size of the sparse ones is not known in
 """
 
 import weakref
+from collections import Counter
+from collections.abc import Sequence
 from functools import cached_property
 
-from epochfence.state.finished_chunks import FinishedChunks, FinishedSpans
 from epochfence.state.manifest import (
     DIGEST_BYTES,
     ChunkSet,
@@ -19,6 +20,9 @@ from epochfence.state.manifest import (
 )
 from epochfence.state.sparse import split_specs
 from epochfence.state.update import Packing, Update
+
+FinishedSpans = Sequence[tuple[int, int, int, int]]
+"""Segment index, first element, element count and checksum. The spans are disjoint."""
 
 
 class ProvisionalManifest(Manifest, frozen=True):
@@ -54,7 +58,6 @@ class ReductionOutput:
         self.manifest = create_provisional_manifest(step, update.byte_count)
         self._update = weakref.ref(update)
         self._finished_spans = finished_spans
-        self._finished = FinishedChunks(finished_spans, self.manifest.chunk_bytes)
         self._element_count = sum(segment.size for segment in update.segments)
         self._segment_count = len(update.segments)
         self._chunk_set: ChunkSet | None = None
@@ -72,5 +75,14 @@ class ReductionOutput:
         if (update := self._update()) is None:
             return None
         chunk_set = self._chunk_set = self._chunk_set or update.create_chunk_set(self.manifest)
+        chunk_bytes = self.manifest.chunk_bytes
+        finished_bytes: Counter[int] = Counter()
+        for span in self._list_spans():
+            part = update.find_byte_range(*span[:3])
+            for start in range(part.start - part.start % chunk_bytes, part.stop, chunk_bytes):
+                overlap_bytes = min(part.stop, start + chunk_bytes) - max(part.start, start)
+                finished_bytes[start // chunk_bytes] += overlap_bytes
         chunks = chunk_set.chunks
-        return chunk_set, {index: chunks[index] for index in self._finished.list_indexes(update)}
+        return chunk_set, {
+            i: chunks[i] for i, n in finished_bytes.items() if n and n == len(chunks[i])
+        }

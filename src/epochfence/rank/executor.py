@@ -153,7 +153,6 @@ class RankExecutor:
                 self._collective,
                 self._healer,
                 catalog,
-                self._writer,
                 self.threads,
                 self._complete,
                 callbacks.describe_layout,

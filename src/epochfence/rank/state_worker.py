@@ -13,9 +13,8 @@ from epochfence.healing.catalog import Catalog
 from epochfence.protocol.records import NO_STEP, Stripe
 from epochfence.protocol.steps import JobRollback, SavedStep
 from epochfence.rank import effects as work
-from epochfence.rank.early_write import EarlyWrite
 from epochfence.rank.initial_state import InitialState
-from epochfence.rank.stripe_writer import StripeWriter
+from epochfence.rank.stripe_writer import EarlyWrite, StripeWriter
 from epochfence.rank.threads import RankThreads
 from epochfence.rank.update_worker import HeldUpdate
 from epochfence.state.backend import HostBackend, StateBackend
@@ -137,7 +136,7 @@ class StateWorker:
         held: HeldUpdate = effect.update
         link, request_id = held.get_link(effect.link), effect.request_id
         early_stripe = None if effect.may_fail else effect.stripe
-        early = self._writer.start_early_write(held.update, link, early_stripe, held.received_spans)
+        early = self._writer.start_early_write(held.update, link, early_stripe)
         reproduced = None
         try:
             if effect.is_single_group:
@@ -158,8 +157,7 @@ class StateWorker:
                 self._catalog.add_update(held.update)
                 self._write_update(request_id, held.update, effect.stripe, early)
             else:
-                if early:
-                    early.cancel_write()
+                self._writer.discard_early_write(early)
                 self._complete(work.UpdateStored(request_id, "", 0, None))
 
         def hash_state() -> None:

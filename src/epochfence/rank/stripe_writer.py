@@ -5,22 +5,20 @@ import math
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import Future
 from contextlib import suppress
 from functools import partial
-
-from msgspec.structs import replace
 
 from epochfence.protocol.rank_messages import RankPosition, RankReply
 from epochfence.protocol.records import Snapshot, Stripe
 from epochfence.protocol.service_messages import StorageFailed
-from epochfence.rank.early_write import EarlyWrite
 from epochfence.rank.threads import RankThreads
-from epochfence.state.finished_chunks import FinishedSpans
 from epochfence.state.manifest import Manifest, UpdateLink
 from epochfence.state.saved_copy import CorruptPinError
 from epochfence.state.shard import Shard
 from epochfence.state.update import Update
 from epochfence.storage import CheckpointStore
+from epochfence.storage.interface import WrittenChunks
 from epochfence.storage.space_reserve import FULL_DISK_ERRNOS, ReserveExhaustedError
 
 logger = logging.getLogger(__name__)
@@ -31,6 +29,9 @@ MAX_PAUSE_SHARE = 0.5
 MIN_EARLY_WRITE_BYTES = 64 << 20
 MIN_EARLY_WRITE_SHARE = 0.4
 """Of the computation. A faster write ends in time, and would only take cores from the apply."""
+
+EarlyWrite = Future[tuple[WrittenChunks | None, float]]
+"""Its result has the seconds that it took."""
 
 
 class StripeWriter:
@@ -52,13 +53,6 @@ class StripeWriter:
         self._compute_seconds = self._write_seconds = 0.0
         self._saved_at = -math.inf
         self._reported_loss_count = 0
-        self._early_lock = threading.Lock()
-        self._early: EarlyWrite | None = None
-        """It follows the running all-reduce, until the apply adopts it."""
-        self._cancelled_write: EarlyWrite | None = None
-        self._reduced_epoch = 0
-        self._previous_write: tuple[UpdateLink, Stripe] | None = None
-        """It predicts the next header's length and the next stripe, within one epoch."""
         self._closed = threading.Event()
         self._monitor = threading.Thread(
             target=self._monitor_directory, name="epochfence-directory", daemon=True
@@ -83,7 +77,6 @@ class StripeWriter:
     def close(self) -> None:
         """Write the whole saved copy if no checkpoint has superseded the deleted stripes."""
         self._closed.set()
-        self.cancel_early_write()
         self._monitor.join()
         step, checksum = self._shard.position
         try:
@@ -142,52 +135,31 @@ class StripeWriter:
             return False
         return True
 
-    def _is_early_write_useful(self, update: Update) -> bool:
-        is_slow = self._write_seconds > MIN_EARLY_WRITE_SHARE * self._compute_seconds
-        return is_slow and update.byte_count >= MIN_EARLY_WRITE_BYTES
-
-    def follow_reduction(self, epoch: int, step: int, update: Update, spans: FinishedSpans) -> None:
-        """Let a slow disk write results as they finish, to the stripe of the previous step."""
-        self.cancel_early_write()
-        with self._early_lock:
-            if epoch != self._reduced_epoch:
-                self._reduced_epoch, self._previous_write = epoch, None
-            # Behind a hung disk, each attempt would take another thread.
-            is_busy = self._cancelled_write is not None and self._cancelled_write.is_running()
-            if is_busy or self._closed.is_set() or not self._is_early_write_useful(update):
-                return
-            if self._previous_write is not None:
-                link, stripe = replace(self._previous_write[0], step=step), self._previous_write[1]
-                self._early = EarlyWrite(self._store, self._threads, update, link, stripe, spans)
-
-    def cancel_early_write(self) -> None:
-        """End the write of an all-reduce whose update has not been applied."""
-        with self._early_lock:
-            if (early := self._early) is not None:
-                self._early, self._cancelled_write = None, early
-                early.cancel_write()
-
     def start_early_write(
-        self, update: Update, link: UpdateLink, stripe: Stripe | None, spans: FinishedSpans | None
+        self, update: Update, link: UpdateLink, stripe: Stripe | None
     ) -> EarlyWrite | None:
-        """Let a slow disk work during the apply and the seal, which will verify `spans`."""
-        with self._early_lock:
-            self._previous_write = (link, stripe) if stripe else None
-            if (early := self._early) is not None and early.adopt_update(update, stripe, spans):
-                self._early = None
-                return early
-        self.cancel_early_write()
-        if stripe and self._is_early_write_useful(update):
-            return EarlyWrite(self._store, self._threads, update, link, stripe, None)
-        return None
+        """Let a slow disk work during the apply and the seal. See journal/early-stripe-write.md."""
+        is_slow = self._write_seconds > MIN_EARLY_WRITE_SHARE * self._compute_seconds
+        if not (stripe and is_slow and update.byte_count >= MIN_EARLY_WRITE_BYTES):
+            return None
+
+        def write_chunks() -> tuple[WrittenChunks | None, float]:
+            started_at = time.monotonic()
+            return self._store.write_chunks(update, link, stripe), time.monotonic() - started_at
+
+        return self._threads.run_in_pool(write_chunks)
+
+    def discard_early_write(self, early: EarlyWrite | None) -> None:
+        if early and (written := early.result()[0]):
+            with suppress(OSError):  # The next process deletes it.
+                written.path.unlink()
 
     def write_update(
         self, update: Update, stripe: Stripe | None, early: EarlyWrite | None = None
     ) -> float | None:
         """Return the seconds that the write took, or None if it failed."""
-        written = early.wait_for_chunks() if early else None
-        started_at = time.monotonic() - (early.busy_seconds if early else 0.0)
-        self.update_bytes = update.byte_count
+        written, early_seconds = early.result() if early else (None, 0.0)
+        started_at, self.update_bytes = time.monotonic() - early_seconds, update.byte_count
         if stripe and not self._write_durably(
             partial(self._store.write_update, update, stripe, written)
         ):

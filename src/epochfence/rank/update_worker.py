@@ -20,7 +20,6 @@ from epochfence.rank import effects as work
 from epochfence.rank.outliers import MOMENT_COUNT, find_outlier
 from epochfence.rank.row_reduction import ROW_PHASE, RowReduction
 from epochfence.rank.seal import seal_reduced_update
-from epochfence.rank.stripe_writer import StripeWriter
 from epochfence.rank.submission import GradientProgress, Submission
 from epochfence.rank.threads import RankThreads
 from epochfence.repair.download import ResultDownload
@@ -60,14 +59,13 @@ class UpdateWorker:
         collective: Reducer,
         healer: Healer,
         catalog: Catalog,
-        writer: StripeWriter,
         threads: RankThreads,
         complete: Callable[[work.Completion], None],
         describe_layout: Callable[[Gradients], Manifest],
         token: Token,
     ) -> None:
         self._collective, self._healer, self._catalog = collective, healer, catalog
-        self._writer, self._threads, self._complete = writer, threads, complete
+        self._threads, self._complete = threads, complete
         self._gradients: GradientBuffer | None = None
         self._gradients_lock = threading.Lock()
         self._describe_layout = describe_layout
@@ -232,7 +230,6 @@ class UpdateWorker:
     def _release_outputs(self) -> None:
         """Without a reference to the last update, the next one reuses its buffer."""
         self._cancel_repair()
-        self._writer.cancel_early_write()
         self._outputs, self._repairable, self.result_server.results = [], None, None
         self._catalog.is_scattering = False
         self._catalog.release_updates()
@@ -265,7 +262,6 @@ class UpdateWorker:
             key = AttemptKey(self._epoch.job_id, self._epoch.epoch, effect.attempt, effect.step)
             self.result_server.results = results = Results(key, outputs, spans)
             self._repairable = (effect, results)
-            self._writer.follow_reduction(self._epoch.epoch, effect.step, update, spans)
 
         def finish_reduce() -> None:
             if (magnitude := find_outlier(means, effect.batch_count)) is None:
@@ -395,7 +391,6 @@ class UpdateWorker:
 
     def cancel_update(self) -> None:
         self._cancel_repair()
-        self._writer.cancel_early_write()
         self._scatter, self._catalog.is_scattering = None, False
         self._collective.abort()
         self._download_cancelled.set()

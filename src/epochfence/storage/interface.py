@@ -42,14 +42,9 @@ class CheckpointStore(StripeSource, Protocol):
     def bind_job(self, job_id: str) -> None: ...
 
     def write_chunks(
-        self, update: Update, link: UpdateLink, stripe: Stripe, batches: Iterable[Iterable[int]]
+        self, update: Update, link: UpdateLink, stripe: Stripe
     ) -> WrittenChunks | None:
-        """Begin the write of an unsealed update. This is not durable, and raises no OSError.
-
-        `batches` yields the indexes of chunks once they are final. It must cover all of them.
-        """
-
-    def discard_chunks(self, written: WrittenChunks) -> None: ...
+        """Begin the write of an unsealed update. This is not durable, and raises no OSError."""
 
     def write_update(
         self, update: Update, stripe: Stripe, written: WrittenChunks | None = None

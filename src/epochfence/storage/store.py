@@ -30,12 +30,7 @@ from epochfence.storage.origin import DirectoryOrigin
 from epochfence.storage.parity import encode_stripe, get_stripe_symbols
 from epochfence.storage.record_file import RecordFile, RecordT
 from epochfence.storage.space_reserve import FULL_DISK_ERRNOS, ReserveExhaustedError, SpaceReserve
-from epochfence.storage.stripe_file import (
-    StripeFile,
-    create_stripe_files,
-    encode_header,
-    write_symbols,
-)
+from epochfence.storage.stripe_file import StripeFile, create_stripe_files, encode_header
 from epochfence.storage.write_gate import WriteGate
 from epochfence.system.directory_lock import DirectoryLock
 
@@ -275,7 +270,7 @@ class DiskStore:
             path.unlink(missing_ok=True)
 
     def write_chunks(
-        self, update: Update, link: UpdateLink, stripe: Stripe, batches: Iterable[Iterable[int]]
+        self, update: Update, link: UpdateLink, stripe: Stripe
     ) -> WrittenChunks | None:
         """Write the chunks for a later `write_update`, which handles every failure itself."""
         has_space = not (self._reserve.is_disk_full or self._reserve.is_allocation_pending)
@@ -287,19 +282,11 @@ class DiskStore:
             path = self._acquire_slot()
             cleanup.callback(path.unlink, missing_ok=True)
             with files.open_descriptor(path, os.O_WRONLY | os.O_DIRECT) as descriptor:
-                is_complete = write_symbols(
-                    descriptor, offset, update.chunks, stripe, batches, self._parity_buffers
-                )
+                symbols = encode_stripe(update.chunks, stripe, self._parity_buffers)
+                files.write_blocks(descriptor, offset, symbols)
             cleanup.pop_all()
-            if is_complete:
-                return WrittenChunks(path, offset)
-            self.discard_chunks(WrittenChunks(path, offset))
+            return WrittenChunks(path, offset)
         return None
-
-    def discard_chunks(self, written: WrittenChunks) -> None:
-        """The next update overwrites the file. Freeing its blocks would delay that one's sync."""
-        with self._lock:
-            self._free_slots.append(written.path)
 
     def write_update(
         self, update: Update, stripe: Stripe, written: WrittenChunks | None = None

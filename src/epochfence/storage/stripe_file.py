@@ -3,7 +3,7 @@
 import os
 import time
 import uuid
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -11,10 +11,9 @@ from pathlib import Path
 import msgspec
 
 from epochfence.protocol.records import Record, Stripe
-from epochfence.state.manifest import Manifest, decode_manifest, get_stripe_chunks, group_ranges
-from epochfence.state.memory import BufferPool
+from epochfence.state.manifest import Manifest, decode_manifest, get_stripe_chunks
 from epochfence.storage import files
-from epochfence.storage.parity import encode_stripe, get_stripe_symbols
+from epochfence.storage.parity import get_stripe_symbols
 
 MAGIC = b"EFSTRIPE"
 UNREADABLE_CHUNK_SECONDS = 1.0
@@ -49,32 +48,6 @@ def encode_header(manifest: Manifest, step: int, stripe: Stripe) -> bytes:
     header = _Header(step, stripe, manifest.checksum, manifest.encoding)
     envelope = files.encode_envelope(MAGIC, msgspec.msgpack.encode(header))
     return envelope.ljust(files.align_to_block(len(envelope)), b"\0")
-
-
-def write_symbols(
-    descriptor: int,
-    offset: int,
-    chunks: Sequence[memoryview],
-    stripe: Stripe,
-    batches: Iterable[Iterable[int]],
-    pool: BufferPool,
-) -> bool:
-    """Write each chunk of `stripe` once `batches` has yielded its index, and then the parities.
-
-    Return False if `batches` ends before it has yielded every index of `chunks`.
-    """
-    symbols, pending = get_stripe_symbols(len(chunks), stripe), set(range(len(chunks)))
-    positions = {index: position for position, index in enumerate(symbols)}
-    for batch in batches:
-        indexes = pending.intersection(batch)
-        pending -= indexes
-        for start, stop in group_ranges(positions[index] for index in indexes & positions.keys()):
-            views = [chunks[index] for index in symbols[start:stop]]
-            files.write_blocks(descriptor, offset + start * len(chunks[0]), views)
-    if not pending:
-        parity_count = sum(index >= len(chunks) for index in symbols)
-        files.write_blocks(descriptor, offset, encode_stripe(chunks, stripe, pool)[:parity_count])
-    return not pending
 
 
 def create_stripe_files(directory: Path, prefix: str, count: int) -> list[Path]:
