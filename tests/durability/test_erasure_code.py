@@ -15,7 +15,7 @@ STEP_COUNT = 4
 
 
 class LargeUpdateTrainer(Trainer):
-    """From step 2 on, its stripes are written during the all-reduce."""
+    """From step 2 on, its stripes are written during the apply."""
 
     def create_state(self):
         stripe_writer.MIN_EARLY_WRITE_BYTES = stripe_writer.MIN_EARLY_WRITE_SHARE = 0
