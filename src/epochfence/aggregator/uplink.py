@@ -154,10 +154,12 @@ def broadcast_message(links: Iterable[ChildLink[Any]], message: object) -> None:
         uplink.flush_messages()
 
 
-async def recall_child(address: Address, token: Token) -> bool:
+async def recall_child(
+    address: Address, token: Token, timeout: float = RECALL_TIMEOUT_SECONDS
+) -> bool:
     """Tell the member at `address` to connect directly. Return whether it has answered."""
     try:
-        async with asyncio.timeout(RECALL_TIMEOUT_SECONDS):
+        async with asyncio.timeout(timeout):
             (await connect_async(address, Channel.RECALL, token)).close()
     except (OSError, RefusedError):
         return False

@@ -17,6 +17,7 @@ from epochfence.protocol.records import Address
 from epochfence.protocol.service_messages import Hello
 from epochfence.quorum.state import Group, JobState
 from epochfence.transport.credentials import Credentials
+from epochfence.transport.handshake import HANDSHAKE_TIMEOUT_SECONDS
 
 logger = logging.getLogger(__name__)
 REVIEW_SECONDS = 0.1
@@ -83,7 +84,9 @@ class ServiceAggregators:
     async def _admit_uplink(self, uplink: Uplink[Any], host: Hello, children: range) -> None:
         """Without recalls, the silence of an aggregator would remove its groups."""
         for attempt_count in itertools.count(1):
-            if uplink.registration is None or await recall_child(host.address, self._credentials):
+            if uplink.registration is None or await recall_child(
+                host.address, self._credentials, HANDSHAKE_TIMEOUT_SECONDS
+            ):
                 break
             if attempt_count == UNREACHABLE_ATTEMPT_COUNT:
                 logger.warning("not using the aggregator of unreachable leader %s", host.address)

@@ -77,7 +77,9 @@ from epochfence.transport.tcp_progress import count_queued_connections
 logger = logging.getLogger(__name__)
 TIMER_RESOLUTION_SECONDS = 0.001
 DELETION_TIMEOUT_SECONDS = 1.0
-MAX_STATUS_BATCH_COUNT = 128
+MIN_STATUS_BATCH_COUNT = 128
+STATUSES_PER_SECOND = 8000
+"""Batches grow to keep this rate in slow loop iterations, or launchers would time out."""
 MIN_BACKLOG_COUNT = 32
 """With this many connections in the accept queue, a silent group may be among them."""
 _QUERY_TYPES = frozenset({Subscribe, GetStatus, GetIncidents, ReportScriptPosition})
@@ -346,17 +348,22 @@ class QuorumServer:
         self._send_statuses(
             subscriptions.iter_due_messages(self._machine.get_status(), now)
             if subscriptions
-            else iter(())
+            else iter(()),
+            now,
         )
 
-    def _send_statuses(self, statuses: Iterator[tuple[int, LauncherStatus]]) -> None:
+    def _send_statuses(
+        self, statuses: Iterator[tuple[int, LauncherStatus]], sent_at: float
+    ) -> None:
         """Send them in batches, so that thousands of launchers delay no commit."""
-        batch = list(itertools.islice(statuses, MAX_STATUS_BATCH_COUNT))
+        now = time.monotonic()
+        count = max(MIN_STATUS_BATCH_COUNT, int(STATUSES_PER_SECOND * (now - sent_at)))
+        batch = list(itertools.islice(statuses, count))
         for receiver, status in batch:
             self._send_message((receiver,), status)
         self._flush_uplinks()
-        if len(batch) == MAX_STATUS_BATCH_COUNT:
-            self._loop.call_later(TIMER_RESOLUTION_SECONDS, self._send_statuses, statuses)
+        if len(batch) == count:
+            self._loop.call_later(TIMER_RESOLUTION_SECONDS, self._send_statuses, statuses, now)
         else:
             self._loop.call_later(CHECK_SECONDS, self._notify_launchers)
 
