@@ -42,6 +42,9 @@ recalls each silent leader instead, which needs no evidence about the aggregator
 **Failed: one such probe.** During a restart with 16,384 launchers, 24 of 32 probes timed out. Those aggregators were never used, their
 launchers went direct, and after the next takeover some had no status for 60 s. The probe is now repeated, and launchers do not depend on it.
 
+**Failed: recalling every silent leader.** In `storm-1000.toml`, overloaded leaders fell silent during an epoch change. Five lost their sessions to recalls, the
+proposal was repeated, and the change took 1.31 s. A leader now ignores a recall just after its own stall, and that change's stall was 0.38 s.
+
 ## Launchers and ranks
 
 One subscription per group would have needed a server in the group's first launcher, with a second path for every status field, the
