@@ -54,6 +54,10 @@ aggregators, since they start with the first epoch: each launcher then makes sev
 16,384 launchers that started within 2 s had no status after 60 s. They completed about 65,000 handshakes, and each request then timed out
 after 2 s. The timeout now grows with the backoff. That start was not measured again: the benchmark starts 800 launchers per second.
 
+**Failed: 128 statuses per loop iteration.** It kept statuses from delaying commits. With half a core, some of 16,384 launchers had no status 95 s after a restart.
+The likely cause is that slow iterations made statuses late, so that launchers took their aggregators for silent and connected directly. A batch now grows with the time
+since the last one, and an aggregator's probe has 5 s. With both changes, all had a status after 16 s.
+
 A rank asked the service for its leader at each start of its group. In a large job its launcher now names a reserved port. Small jobs keep the query,
 which also releases a rank whose leader has left.
 
