@@ -52,7 +52,8 @@ rendezvous and the pool. Tunnels keep all three unchanged, and leave the service
 aggregators, since they start with the first epoch: each launcher then makes several handshakes of 0.35 ms, and keeps its direct connections until they break.
 
 16,384 launchers that started within 2 s had no status after 60 s. They completed about 65,000 handshakes, and each request then timed out
-after 2 s. The timeout now grows with the backoff. That start was not measured again: the benchmark starts 800 launchers per second.
+after 2 s. The timeout now grows with the backoff. That was not enough: with `--launcher-rate 8192`, the start again did not end within 90 s, although the job kept saving steps and lost no group.
+The remaining cause is unknown. The benchmark starts 800 launchers per second.
 
 **Failed: 128 statuses per loop iteration.** It kept statuses from delaying commits. With half a core, some of 16,384 launchers had no status 95 s after a restart.
 The likely cause is that slow iterations made statuses late, so that launchers took their aggregators for silent and connected directly. A batch now grows with the time
