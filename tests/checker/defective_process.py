@@ -123,7 +123,7 @@ def rebuild_epoch_for_transfer() -> None:
 
 
 def skip_stripes() -> None:
-    wrap_function(group_steps, "find_stripe", lambda original, holders, group: None)
+    wrap_function(group_steps, "find_step_stripe", lambda original, epoch, group, step: None)
 
 
 if __name__ == "__main__":

@@ -38,5 +38,5 @@ def test_error_names_the_optimizer_that_steps_an_inner_one():
     parameter = nn.Parameter(torch.ones(1))
     guard = StepCallGuard([Lookahead([parameter])], is_updating=lambda: True)
     guard.loop_thread = threading.current_thread()
-    with pytest.raises(ConfigurationError, match=r"Lookahead.*self\.state = inner\.state"):
+    with pytest.raises(ConfigurationError, match=r"Lookahead.*inner optimizer's state in its"):
         guard.check_optimizer(optim.Adagrad([parameter]))
