@@ -269,3 +269,21 @@ def test_job_that_has_lost_the_race_for_a_new_index_trains_without_it():
         save-steps A 0,1,2
     """)
     assert store.index == index
+
+
+def test_sealed_job_resumes_on_a_service_whose_log_precedes_a_growth():
+    """The empty groups 3 and 4 are outside the size in both the service's log and its options."""
+    runner, _ = start_job()
+    job = runner.job
+    old_log = job.service_disks[0][:]
+    runner.run_script("resize A 5 4\nstart 3,4\nsave-steps A 0,1,2,3,4 10")
+    stop_job(runner)
+    step = job.invariants.saved_step
+    runner.run_script("kill A")
+    erase_machines(runner, *range(5))
+    job.service_disks[0][:] = old_log
+    job.operations.clients.clear()  # The service restarts with its original --groups.
+    job.invariants.permit_forced_recovery()
+    job.operator.restart_processes(list(range(5)))
+    runner.run_script("save-steps A 0,1,2,3,4 10\nexpect A group_count=5")
+    assert job.invariants.saved_step > step and "-r" in job.invariants.last_epoch.job.full_id

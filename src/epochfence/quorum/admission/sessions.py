@@ -25,6 +25,7 @@ from epochfence.quorum.replication.restore_points import synchronize_points
 from epochfence.quorum.state import Counter, Group, JobState
 from epochfence.quorum.steps import commit
 from epochfence.quorum.steps.quarantine import record_fault
+from epochfence.quorum.store import resume
 
 RESIZE_RESEND_SECONDS = 2.0
 MAX_STALE_REPORTS = 3
@@ -74,6 +75,8 @@ def count_proof_groups(state: JobState) -> int:
         newest_commit = recovery.find_newest_commit(state, epoch) if epoch else None
         if epoch:  # Without a log, `state.settings` still has the service's `--groups`.
             counts.append(epoch.job.group_count)
+        if upload := resume.find_newest_upload(state, epoch):  # The log may precede a growth.
+            counts.append(resume.choose_size(state, upload, epoch).group_count)
     predecessors = get_predecessors(epoch, newest_commit) if epoch else ()
     return max([0, *counts, *(each.job.group_count for each in predecessors)])
 
