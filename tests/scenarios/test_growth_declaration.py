@@ -1,6 +1,7 @@
 """A growth must not leave a service command that takes the original groups for a new job."""
 
 import pytest
+from scenarios.runner import ScenarioRunner
 from scenarios.scripted_job import (
     EMPTY_REPORT,
     OTHER_CONNECTION,
@@ -9,7 +10,11 @@ from scenarios.scripted_job import (
     create_report,
 )
 
+from epochfence.protocol.records import Term
 from epochfence.protocol.service_messages import CommandResult, Resize
+from epochfence.quorum.epochs.resizing import find_growth_error
+from epochfence.quorum.settings import QuorumSettings
+from epochfence.quorum.state import JobState
 
 
 def request_growth(option, command):
@@ -44,3 +49,39 @@ def test_lost_original_groups_of_a_grown_job_start_no_new_job(option):
 def test_declaration_permits_a_growth_without_a_service_restart():
     job = request_growth(3, Resize(7, 4, is_service_command_updated=True))
     assert job.get_status().operation and not job.get_messages(CommandResult, OTHER_CONNECTION)
+
+
+@pytest.mark.parametrize(("option", "is_accepted"), [(3, False), (5, True)])
+def test_standby_checks_a_growth_against_the_first_service_command(option, is_accepted):
+    """Standby B takes over a job of 5 groups, which shrinks to 3 and grows again."""
+    runner = ScenarioRunner(0)
+    runner.run_script(f"""
+        job group_count={option} min_replicas=2 service_count=3 lists_standbys=true
+        start A,B,0,1,2
+        resize A 5 3
+        start 3,4
+        sleep 15
+        cancel-commands
+        resize A 5 3
+        save-steps A 0,1,2,3,4 10
+        kill A
+        save-steps B 0,1,2,3,4 10
+        resize B 3 2
+        sleep 15
+        expect B group_count=3 operation=None
+        resize B 5 3 undeclared
+        sleep 15
+    """)
+    result = runner.job.operations.clients[-1].result
+    assert result.is_successful == is_accepted
+    assert is_accepted or "with --groups 3" in result.text
+
+
+def test_inherited_size_does_not_replace_the_command_group_count():
+    """A service without --min-replicas inherits the minimum and the size of its stored job."""
+    options = QuorumSettings(3, 2, inherited_settings=("min_replicas",))
+    state = JobState(options, Term(), (), 0.0)
+    state.adopt_size(create_epoch(7, 4).job)
+    state.adopt_size(create_epoch(4, 3).job)
+    state.recovery.record_standby()
+    assert "with --groups 3" in (find_growth_error(state, Resize(7, 4)) or "")

@@ -1,6 +1,5 @@
 """One service process: a standby, or active with a QuorumMachine. Messages in, effects out."""
 
-import dataclasses
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -246,11 +245,8 @@ class ServiceMachine:
         self._effects.append(Notice(f"continuing as a standby: {reason}"))
         log = machine.get_current_records()
         may_create_job = self._peers.own_address is None
-        options = machine.state.options
-        if may_create_job and options.command_group_count is None:
-            options = dataclasses.replace(options, command_group_count=options.group_count)
         self._role = Election(
-            options,
+            machine.state.options,
             log,
             may_create_job=may_create_job,
             index_view=machine.state.store.view,

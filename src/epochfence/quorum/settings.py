@@ -98,7 +98,7 @@ class QuorumSettings:
     inherited_settings: tuple[str, ...] = ()
     """The names of the fields that yield to a stored job's record."""
     command_group_count: int | None = None
-    """A service that was fenced inherits `group_count`, but its next start has this --groups."""
+    """The --groups of the service that may create a job, if `group_count` is inherited."""
 
     def __post_init__(self) -> None:
         batch_count = get_max_batch_count(self.batch_counts, 1)
@@ -150,9 +150,13 @@ class QuorumSettings:
     def get_recorded_values(self) -> dict[str, SettingValue]:
         return {name: getattr(self, name) for name in RECORDED_SETTINGS}
 
+    def get_command_group_count(self) -> int:
+        return self.command_group_count or self.group_count
+
     def get_copied_values(self) -> dict[str, SettingValue]:
         """Return those that a standby copies from the working service."""
         size = {"group_count": self.group_count, "min_replicas": self.min_replicas}
+        size["command_group_count"] = self.get_command_group_count()
         return {**self.get_recorded_values(), **size}
 
     def inherit_values(self, job: JobRecord, retained_count: int) -> "QuorumSettings":
@@ -170,4 +174,5 @@ class QuorumSettings:
                 values.pop(name, None)
         if "min_replicas" in values:
             values["group_count"] = max(self.group_count, job.group_count)
+            values["command_group_count"] = self.get_command_group_count()
         return replace(self, **values)

@@ -32,8 +32,7 @@ def resize_job(job: JobRecord, command: Resize, epoch_number: int) -> JobRecord:
 
 def find_growth_error(state: JobState, command: Resize) -> str | None:
     """A service creates a job if the groups of its own options are empty, whatever others hold."""
-    option = state.options.command_group_count or state.options.group_count
-    count = command.group_count
+    option, count = state.options.get_command_group_count(), command.group_count
     if count <= max(option, state.settings.group_count) or command.is_service_command_updated:
         return None
     if state.recovery.is_exclusive:

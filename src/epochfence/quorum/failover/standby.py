@@ -135,6 +135,8 @@ class Election:
     def adopt_settings(self, info: ServiceInfo) -> None:
         """Copy those of a working service. The job's record overrides them at a takeover."""
         values: dict[str, Any] = {**info.settings, "run_id": info.run_id or self.options.run_id}
+        if self._may_create_job:  # A fenced service restarts with its own --groups.
+            values["command_group_count"] = self.options.get_command_group_count()
         self.options, self._knows_settings = dataclasses.replace(self.options, **values), True
         self.known_epoch = info.epoch or self.known_epoch
 
