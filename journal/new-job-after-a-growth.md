@@ -43,3 +43,10 @@ The second change was adopted later, since a silent new job costs more than a re
 `resize --service-command-updated` says that the service's next start has the new count. A standby copies `--groups` from the working
 service, so the rule also holds after a takeover. A false declaration keeps the old risk; the scenario tests make one on purpose, since they
 restart services with their original options. `tests/scenarios/test_growth_declaration.py` has the rule.
+
+## An inherited size is not the command's
+
+The claim that the rule holds after a takeover was wrong. A standby, like a service without `--min-replicas`, raises its `group_count`
+to the job's, so that the inherited minimum is valid. In simulator seed 10000000219, a standby took over 7 groups, shrank them to 4 and
+accepted an undeclared growth to 7, although every command had `--groups 3`. An earlier fix had covered only a fenced service.
+`command_group_count` now keeps the option whenever `group_count` is inherited, and standbys copy it.
