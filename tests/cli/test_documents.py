@@ -34,3 +34,9 @@ def test_architecture_names_existing_source_files():
     paths = re.findall(r"`(\w+/[\w/]*(?:\.py|/))`", text)
     missing_paths = {path for path in paths if not (REPOSITORY / "src/epochfence" / path).exists()}
     assert len(paths) > 30 and missing_paths == {"src/epochfence/"}
+
+
+def test_journal_index_lists_every_entry():
+    entries = {path.name for path in (REPOSITORY / "journal").glob("*.md")} - {"README.md"}
+    index = (REPOSITORY / "journal/README.md").read_text()
+    assert set(re.findall(r"^- .*\]\((.+)\)$", index, re.MULTILINE)) == entries

@@ -1,0 +1,569 @@
+# Journal
+
+Each entry records a problem, the options that were tried, and why one was chosen. It describes the code of its time, so paths and
+figures may be outdated; the [manual](../README.md#documentation) describes the current product. Add each new entry to this index.
+
+## Design decisions
+
+### Protocol and recovery
+
+- [A crash between the all-reduce and the acknowledgement](applied-steps.md)
+- [A proof holds at one instant](stale-evidence.md)
+- [Aggregators](aggregators.md)
+- [Bad batches](quarantine.md)
+- [Control plane](control-plane.md)
+- [Inputs as part of the job's identity](job-inputs.md)
+- [Job identity](job-identity.md)
+- [Large groups and reconnect storms](large-groups-and-reconnect-storms.md)
+- [Late groups](late-groups.md)
+- [One commit path](commit-path.md)
+- [One leader per group, always](group-leader.md)
+- [Programs name their stages](named-stages.md)
+- [Recovery and epoch changes](recovery.md)
+- [Resizing a running job](resize.md)
+- [Restarted disks are no proof without the proposing log](restarted-disks-without-the-log.md)
+- [Rolling back without a restart](rollback.md)
+- [Schedule revisions](schedule-revisions.md)
+- [Standbys](standby.md)
+- [Stopping a run](stopping.md)
+- [The disk of an incomplete group votes](voters.md)
+- [The reconnect storm with encryption](reconnect-storm.md)
+- [The service with thousands of groups](many-groups.md)
+- [The time of a cold start](cold-start.md)
+- [Three kinds of hang went undetected](undetected-hangs.md)
+
+### All-reduce and transport
+
+- [A crash repeats almost nothing](crash-repair.md)
+- [All-reduce](all-reduce.md)
+- [Crashes of the two-level all-reduce](two-level-crash-stall.md)
+- [Encrypting every connection](encryption.md)
+- [Gradient compression](gradient-compression.md)
+- [Keeping limited links full](all-reduce-pacing.md)
+- [Limits of a listener](listener-limits.md)
+- [Model check of early operands and of the repair of an interrupted all-reduce](repair-and-early-operands-model.md)
+- [Native lanes](native-lanes.md)
+- [One interface per local rank](several-interfaces.md)
+- [Overlapping the all-reduce with the backward pass](overlap.md)
+- [Quantizing a sum that one contribution dominates](requantization.md)
+- [Row sums of `int2` have four bits](partial-sum-width.md)
+- [Sparse gradients](sparse-gradients.md)
+- [Sums that ignore their order](reproducible-sums.md)
+- [The error of int4 and int2 did not cancel](compression-bias.md)
+- [The median stall of a kill](kill-stall.md)
+- [The next all-reduce starts before the commit](early-scatter.md)
+- [The safetensors library, and the socket stacks](libraries-and-sockets.md)
+- [The stall around an admission](admission-stall.md)
+- [What follows the backward pass](serial-remainder.md)
+
+### State, storage and heals
+
+- [A full-size step is limited by memory traffic](memory-traffic.md)
+- [A heal's snapshot is a checkpoint](snapshots-are-checkpoints.md)
+- [A learner's streams and its heartbeats](receive-window.md)
+- [A member's memory with a large gradient](member-memory.md)
+- [A restart on an intact machine copies no snapshot](process-restarts.md)
+- [An erasure code for the update log](erasure-code.md)
+- [An unthrottled heal inside a running job](heal-in-a-job.md)
+- [Checkpoints after a fault, and their cost](checkpoints-per-fault.md)
+- [Checkpoints skip unchanged chunks](unchanged-checkpoint-chunks.md)
+- [Copying retained stripes, and checking forked histories](retained-stripes.md)
+- [Costs per tensor and per learner](per-tensor-cost.md)
+- [Flipped bits in exports and in the service's log](stored-checksums.md)
+- [Hashing and copying beside a Python trainer](checksums-and-the-gil.md)
+- [Hashing inside Adam and the gradient copy](fused-hashes.md)
+- [Heal time in a real job](heal-time.md)
+- [Heals that restarted from zero](heal-restarts.md)
+- [Incomplete groups serve their stripes](incomplete-groups-serve-stripes.md)
+- [Loading an export into another sharding](resharding.md)
+- [One group heals many, and three other costs of a heal](mass-heals.md)
+- [Peak memory at full size](full-size-memory.md)
+- [Scheduling chunks among sources and learners](chunk-transport.md)
+- [Snapshot plus replay, not a rolling heal](rolling-heal.md)
+- [The cost of durability per step](durability-cost.md)
+- [The disk idled during the apply and the seal](early-stripe-write.md)
+- [The holders write an export](exports-by-the-holders.md)
+- [The update log reuses one file per update](update-log-slots.md)
+- [Unreadable, deleted and full disks](disk-faults.md)
+- [Uploads and the witness](uploads-and-the-witness.md)
+
+### Launcher, pool and monitoring
+
+- [Duties of a lost machine](lost-machines.md)
+- [Failure domains](failure-domains.md)
+- [Logging to a full pipe](log-queue.md)
+- [Machines are a pool](machine-pool.md)
+- [Monitoring](monitoring.md)
+- [Stragglers and a true goodput](stragglers-and-goodput.md)
+- [The incident history](incident-history.md)
+- [The launcher](launcher.md)
+- [What the dashboard and `status` say](operator-views.md)
+
+### Training interfaces
+
+- [A fixed global batch](fixed-global-batch.md)
+- [Any optimizer, and collectives in the update](optimizers-through-state-dict.md)
+- [Callbacks on saved steps, and several batches in one framework step](framework-committed-callbacks.md)
+- [Containers, counters, context parallelism and undetectable cases](declared-recipes.md)
+- [Continuing from an export](batch-position.md)
+- [Cursors of stateful streams](stream-cursors.md)
+- [Detecting a program's undeclared state](undeclared-state-checks.md)
+- [DiLoCo](diloco.md)
+- [Refusing the read instead of following the value](framework-declared-reads.md)
+- [Running a framework's loop on a Replica](framework-integrations.md)
+- [Schedules, small state and metrics in the update](proposals-and-metrics.md)
+- [State on an accelerator](state-on-an-accelerator.md)
+- [Streams and samplers](sequential-sources.md)
+- [The audit](audit.md)
+- [The launcher fails a job whose program opens no Replica](unported-programs.md)
+- [The PyTorch adapter](pytorch-adapter.md)
+- [The torchtitan integration](torchtitan.md)
+- [Why three checks still inspect the program](checks-that-inspect-the-program.md)
+
+### Tests and measurements
+
+- [A real S3 server in the tests](real-s3-server.md)
+- [A test suite that cannot fill the disk or hang](bounded-test-suite.md)
+- [Faults on separate machines](separate-machines.md)
+- [History checker and synthetic workload](history-checker.md)
+- [Protocol tests without patched source text](protocol-tests.md)
+- [Storage and heal figures on a loaded machine](storage-measurements.md)
+- [The baseline](baseline.md)
+- [The chaos runner](chaos-runner.md)
+- [The documents listed bugs as limits](limits-review.md)
+- [The duration of the test suite](test-duration.md)
+- [The fixed global batch and the streams, measured end to end](fixed-batch-measurements.md)
+- [The independent promise check](promise-check.md)
+- [The reference deployment](reference-deployment.md)
+- [What the simulator may exempt](simulator-exemptions.md)
+
+## Bugs
+
+### Frameworks
+
+- [`callback_metrics` lacked a logged name in its first step](lightning-callback-metric-missing.md)
+- [`end_of_dataloader` was never true in training](accelerate-end-of-dataloader.md)
+- [`gather` of a training total covers one group after an evaluation](accelerate-gather-of-training-totals.md)
+- [`loss.backward()` bypassed the refusal of gradient edits under Accelerate](accelerate-gradient-edit-after-tensor-backward.md)
+- [`on_optimizer_step` saw the next `global_step`](trainer-optimizer-step-counter.md)
+- [`sync_gradients` was true in each micro-batch of the first step after `loss.backward()`](accelerate-sync-gradients-after-tensor-backward.md)
+- [`trainer.train_dataloader.sampler` raised AttributeError](lightning-training-loader-attributes.md)
+- [A `Trainer` callback that lowered the accumulation dropped samples](trainer-accumulation-change.md)
+- [A continued Accelerate run lacks the changes after its last step](accelerate-changes-after-last-step.md)
+- [A dataset's `set_epoch` was never called](framework-dataset-epoch.md)
+- [A dry run changed Lightning's callback_metrics](lightning-dry-run-callback-metrics.md)
+- [A framework's writer in `on_saved` took its step for an undone one](framework-write-in-on-saved.md)
+- [A group without the best checkpoint returned the last weights](trainer-best-checkpoint-missing.md)
+- [A hang of Accelerate's main process stalled the job for minutes](accelerate-hang-before-main-check.md)
+- [A Lightning callback kept abandoned counts after a rollback](lightning-callback-kept-later-keys.md)
+- [A prepared ChainedScheduler crashed](accelerate-chained-scheduler.md)
+- [A removed Accelerate group was still the main process](accelerate-removed-main-process.md)
+- [A resized framework job could not resume without the service's log](framework-world-size-after-resize.md)
+- [A restarted group's preparation stopped the training groups](framework-preparation-blocks-training.md)
+- [A second backward() for one batch crashed](framework-second-backward.md)
+- [A second prepared training loader gave all groups the same batches](accelerate-second-training-loader.md)
+- [A second Trainer trained nothing](second-trainer-trained-nothing.md)
+- [A second Trainer's save_model wrote nothing](second-trainer-skipped-its-write.md)
+- [A signal or an exception counted as the end of training](framework-failure-finishes-job.md)
+- [A spare failed a job that ended by break](accelerate-spare-failed-finished-job.md)
+- [A step hook that read the framework's step could not be replayed](framework-counters-in-replay.md)
+- [A stop that waited for min_epochs ended every later run](lightning-deferred-stop-was-permanent.md)
+- [A thread that logged ended the job](framework-logging-thread.md)
+- [A Trainer callback that unfroze a parameter got advice that it could not follow](trainer-callback-unfroze-parameter.md)
+- [Accelerate had no main process where a script needed one](accelerate-main-process.md)
+- [Accelerate logged a dry run's loss](accelerate-dry-run-loss.md)
+- [Accelerate's wait_for_everyone() was no barrier](accelerate-barrier.md)
+- [After a takeover, each overwritten checkpoint stalled the job or stayed on disk](framework-status-after-takeover.md)
+- [All groups exited with 0 when the best checkpoint was lost](trainer-lost-best-exited-with-zero.md)
+- [An Accelerate epoch may have no applied step](accelerate-epoch-without-applied-step.md)
+- [An Accelerate group that jumped to the last step omitted its epilogue](accelerate-jump-to-last-step.md)
+- [An Accelerate script decided on an epoch that had not ended](accelerate-decisions-after-a-jump.md)
+- [An evaluation on Accelerate's training loader had more batches than its length](accelerate-training-loader-length.md)
+- [An output of a fixed name held the wrong step, or another job's](framework-overwritten-outputs.md)
+- [An unfinished iteration disabled the refusal of `gather`](accelerate-gather-after-unfinished-iteration.md)
+- [Callbacks saw the changes of the step in progress](callbacks-see-unsaved-changes.md)
+- [Clipping applied to a group's own gradient, or to none](framework-local-clipping.md)
+- [Collectives and metric objects covered one group](framework-local-collectives.md)
+- [Framework checkpoints were empty, unsynced or shared by two jobs](framework-checkpoint-writes.md)
+- [Framework jobs trained on incomplete data](framework-data-preparation.md)
+- [Gathering an evaluation's objects inside an epoch was refused](accelerate-gather-after-evaluation.md)
+- [Groups deleted, overwrote and forgot the best checkpoint](framework-stale-checkpoint-decisions.md)
+- [Hooks after the optimizer's step saw no gradients](framework-gradients-after-step.md)
+- [Lightning dropped `self.log` of `on_train_start`](lightning-train-start-log-dropped.md)
+- [Lightning forgot the inputs of its decisions](lightning-unsaved-decisions.md)
+- [Lightning's `trainer.train_dataloader` was empty](empty-lightning-training-loader.md)
+- [Logged means, counts and entries were wrong](framework-logged-values.md)
+- [Outputs in many directories leaked disk space and descriptors](framework-output-leaks.md)
+- [Printing process_index before gather() is refused](accelerate-process-index-read.md)
+- [Repeated hooks changed the saved state twice, or not at all](framework-repeated-hooks.md)
+- [Rotation bypassed a CheckpointIO plugin](lightning-rotation-bypassed-plugin.md)
+- [strategy.connect raised before fit](lightning-connect-without-trainer.md)
+- [sys.exit(0) inside an Accelerate loop does not end the run](accelerate-exit-in-loop.md)
+- [The callback states of `ckpt_path` survived a rollback to step 0](lightning-ckpt-path-outlived-rollback.md)
+- [The first of two Accelerate optimizers never trained](accelerate-calls-between-optimizers.md)
+- [The Lightning example failed after a short run](lightning-example-without-validation.md)
+- [The Trainer ignored split_batches](trainer-ignored-split-batches.md)
+- [Two ModelCheckpoint callbacks shared one file](lightning-shared-checkpoint-name.md)
+- [Validation between micro-batches used unsaved buffers](framework-validation-on-unsaved-buffers.md)
+- [Wrong results that looked like correct programs](framework-remaining-wrong-results.md)
+
+### Exports
+
+- [`convert` did not sync its output](convert-not-synced.md)
+- [`export --data-dir` exported an abandoned history](export-of-abandoned-history.md)
+- [`export --data-dir` took an old copy for proof](export-trusts-old-disk.md)
+- [`export --job-id` accepted any job of the lineage](export-job-id-ignores-rollback.md)
+- [A damaged or archived export ended every launcher](damaged-export-ends-job.md)
+- [A failure after the last step skipped the final export](late-failure-skipped-final-export.md)
+- [A final export without one rank counted as written](incomplete-final-export.md)
+- [A malformed export header exhausted memory](export-header-memory.md)
+- [A paused export blocked every rollback](paused-export-blocked-rollback.md)
+- [A paused export kept a shrink's removed groups running](silent-export-kept-removed-groups.md)
+- [A rollback deleted the checkpoint of a running export](rollback-during-an-export.md)
+- [A rollback waited for an export that a crashing group could not serve](rollback-waits-for-crashing-groups-export.md)
+- [A run ended without its final export](final-export-missing.md)
+- [A signal gave exit code 2 and "the job finished"](signal-exit-code-with-export.md)
+- [A signal in a long step leaves no final export](drain-timeout-loses-final-export.md)
+- [A truncated export counted toward `--keep`](truncated-export-counts-as-kept.md)
+- [An emptied final export is not replaced](empty-final-export.md)
+- [An export beside a rollback deleted the new history's checkpoint](rollback-export-deletes-checkpoint.md)
+- [An export failed during a resume or a shrink](export-during-resume-or-shrink.md)
+- [An export ignored its timeout while sources were silent](export-timeout-with-silent-sources.md)
+- [An export never learned of groups that reported after its grant](export-lacked-later-sources.md)
+- [An export of 0.4.0 kept a layer frozen](old-export-kept-layers-frozen.md)
+- [An export of a lost step delays a rollback (open)](export-of-a-lost-step-delays-a-rollback.md)
+- [An export of an older checkpoint had no batch position](older-export-without-batch-position.md)
+- [An offline export preceded a rollback that the resume completed](export-during-interrupted-rollback.md)
+- [convert dropped the generation settings](convert-drops-generation-settings.md)
+- [Exports of an abandoned history were taken for current ones](stale-exports-after-restore.md)
+- [Files of two exports were loaded as one](mixed-export.md)
+- [One exporter deleted another's finished export](exporters-delete-each-other.md)
+- [The rows of an old two-dimensional export were joined in the wrong order](old-export-interleaved-rows.md)
+
+### Rollbacks and resizes
+
+- [A cancelled growth kept its heals](cancelled-growth-kept-its-heals.md)
+- [A fixed index after a resize](positions-after-a-resize.md)
+- [A growth lost the majority](growth-loses-majority.md)
+- [A growth stops the run after the added groups have closed a Replica](growth-after-closes-stops-the-run.md)
+- [A job that resumed on two groups could not shrink](shrink-to-two-refused.md)
+- [A job whose newest step was lost refused a rollback](rollback-refused-after-forced-recovery.md)
+- [A learner of an ended run hung after a rollback](ended-run-learner-hung-after-a-rollback.md)
+- [A pending installation replaced the state of a finished or admitted group](dropped-rollback-ends-with-an-old-state.md)
+- [A recovering or superseded service ended an added group](added-group-refused-by-stale-service.md)
+- [A released directory waits for no growth](released-directory-waits-for-no-growth.md)
+- [A repeated shrink with another minimum did not wait for the copies](repeated-shrink-does-not-wait.md)
+- [A rollback between two Replicas calls no `on_rollback`](rollback-between-replicas-unannounced.md)
+- [A rollback on a full disk lost the reserve](rollback-lost-reserve.md)
+- [A rollback undid earlier skips and requeues](rollback-forgets-skips-and-requeues.md)
+- [A service crash in a large growth stalled the job](service-crash-in-a-growth.md)
+- [A shrink waits for a regular checkpoint after a loss before step 0](shrink-after-a-loss-before-step-zero.md)
+- [A stop after a rollback ended no loop](stop-after-rollback-hangs.md)
+- [A superseded service confirmed a resize](superseded-service-confirms-resize.md)
+- [Added groups counted as lost disks](added-groups-counted-as-lost-disks.md)
+- [After a growth, a service without its log and the added launchers waited for each other](added-launchers-and-a-lost-log.md)
+- [After a rollback, a repeated stage ended another group's last loop](earlier-stage-ended-the-run-after-a-rollback.md)
+- [One lost machine restarted a grown job](new-job-after-a-growth.md)
+- [The head's checkpoint before a rollback](head-backup-before-a-rollback.md)
+- [The next job at an address confirmed a shrink](shrink-confirmed-by-next-job.md)
+- [The status attributed a forced recovery's job id to a rollback](forced-recovery-described-as-rollback.md)
+- [The status mixed two steps during a rollback](status-mixes-rollback-steps.md)
+- [The status was seconds old after a large growth was dropped](status-stale-after-dropped-growth.md)
+
+### Ends of runs, stages and drains
+
+- [`--launcher-count` was ignored without `--quorum`](launcher-count-ignored.md)
+- [`drain` fails in a service restart, although the group leaves](drain-command-failed-in-a-service-restart.md)
+- [`run` exited with 0 after one rank had crashed after its loop](rank-crash-after-the-loop-exited-with-0.md)
+- [A crash between two Replicas was not restarted](crash-between-replicas.md)
+- [A drain stalled the job without --force](drain-below-the-minimum.md)
+- [A drained group that stayed hung never exited](drained-hung-group-never-exited.md)
+- [A drained group trained on in its next Replica](drained-group-opened-next-replica.md)
+- [A drained launcher of the whole job stopped its service under training groups](drained-launcher-stopped-service.md)
+- [A drained launcher stops its service during an outage of the other machines (open)](drained-launcher-exits-in-an-outage.md)
+- [A drained or starting group prevented the restart between two Replicas](absent-group-prevented-restart-between-replicas.md)
+- [A failed final save gave exit code 0](failed-final-save-exited-zero.md)
+- [A failed program was restarted into the job's next command](restart-into-the-next-command.md)
+- [A forked child's `sys.exit` hung the job](forked-child-closes-replica.md)
+- [A frozen group returned after its drain](drained-group-restarted.md)
+- [A healed group's next Replica inherited the end of the previous stage](next-replica-inherited-the-stage-end.md)
+- [A hung base checkpoint blocked SIGTERM, drains, stops and shrinks](hung-base-checkpoint-blocked-drains.md)
+- [A hung learner of a staged program was not restarted](hung-learner-of-staged-program.md)
+- [A late group exited with 0 without its code after the loop](late-group-exited-with-zero.md)
+- [A launcher exited after a crash between two Replicas](launcher-exited-between-replicas.md)
+- [A link outage ended a launcher](link-outage-ended-launcher.md)
+- [A minute of a full disk ended the launcher](full-disk-ended-launcher.md)
+- [A new run inherited the stop of the last one](next-run-inherits-stop.md)
+- [A pending stop stalled the next run](pending-stop-stalled-the-next-run.md)
+- [A process that started during an outage of the service exited](exit-without-service.md)
+- [A program with Gloo collectives could abort at its exit](gloo-abort-at-exit.md)
+- [A rank's crash between two Replicas released its sibling (open)](sibling-released-between-replicas.md)
+- [A rank's next Replica got the release of its previous one](next-replica-got-the-previous-release.md)
+- [A rank's stale Leave released the program's next Replica](stale-leave-released-next-replica.md)
+- [A repeated command waited for a claimed step that too few groups could save](repeated-command-waited-for-claimed-step.md)
+- [A repeated earlier command did not save a claimed step](repeated-command-skipped-claimed-step.md)
+- [A repeated Replica joined and ended a later run](repeated-stage-joined-later-run.md)
+- [A resize and an export ignored a change of the job](commands-ignored-a-changed-job.md)
+- [A restart of the service forgot a drain](service-restart-forgets-a-drain.md)
+- [A restarted program missed the stop of its last Replica](restarted-stages-ignored-the-stop.md)
+- [A restarted program that repeated a finished stage stopped the next run](repeated-stage-stopped-next-run.md)
+- [A restarted rank was released from a Replica that it had not run](restarted-rank-released-from-a-later-replica.md)
+- [A restarted rank's earlier Replica released its healthy sibling](restarted-rank-released-its-sibling.md)
+- [A restarted service hides the run's end that a standby has recorded](restarted-service-hides-the-run-end.md)
+- [A resumed run ended below the last saved step](run-ends-below-saved-step.md)
+- [A second Replica with another update could not resume](second-stage-could-not-resume.md)
+- [A service restart undoes a confirmed drain](service-restart-undid-a-confirmed-drain.md)
+- [A standby reported a resumed job as stopped](standby-reported-a-stop.md)
+- [A stop before step 0 kept a job from starting](stop-before-step-zero.md)
+- [A stopped Replica trained in the next run after a restart](stopped-stage-trained-after-restart.md)
+- [A weight of two pipeline stages diverged](tied-weight-of-stages-diverges.md)
+- [After an orderly stop of a stalled job, an unsaved step counted as saved](stop-left-acknowledged-step.md)
+- [An earlier Replica's `request_stop` ends the next run](earlier-replica-stops-the-next-run.md)
+- [An early launcher took the previous run's end for its own](early-launcher-adopted-previous-run.md)
+- [An empty loop hid the next run from the launcher](empty-loop-hid-the-next-run.md)
+- [An exception in a drained group's cleanup gave exit code 0](drained-cleanup-error-exited-zero.md)
+- [Another run's service took over a job](other-run-took-over-a-job.md)
+- [Closing groups did not wait for a group in an earlier stage](earlier-stage-missed-the-last-step.md)
+- [Consecutive commands deadlocked after the service's machine rebooted](repeated-command-kept-the-service.md)
+- [Consecutive commands deadlocked on the service's launcher](next-command-kept-service-launcher.md)
+- [Launchers and removed groups outlived their run](processes-outlive-their-run.md)
+- [No standby took over between two Replicas](no-takeover-between-replicas.md)
+- [Ranks waited for a sibling that crashed between two Replicas](ranks-hung-between-replicas.md)
+- [The end of an iteration was taken for the end of the run](iteration-end-taken-for-run-end.md)
+- [The eviction of one launcher ended the others of its group](peer-eviction-ends-launcher.md)
+- [The exit of a loader worker crashed its member in another batch](loader-worker-exit-blamed-other-batch.md)
+- [The next command's launcher killed a final save](next-command-killed-final-save.md)
+- [The next run started before a stopping run had saved its claimed step](next-run-started-before-a-claimed-step.md)
+- [The sibling of a drained rank waited until the end of the run](sibling-missed-a-drain.md)
+- [The update log filled the service's disk](full-disk-stopped-service.md)
+- [Without a launcher, a second Replica stalled two healthy groups of three](second-replica-counted-as-restarted.md)
+
+### PyTorch and data loading
+
+- [`count_consumed_samples` counted a batch sampler's batches](batch-sampler-sample-count.md)
+- [`examples/plot_loss.py` crashed after its job](plot-loss-example-crashed.md)
+- [`on_saved` could change a gradient that was already submitted](on-saved-overwrites-gradient.md)
+- [`override_hyperparameters` was repeated or ignored](override-repeated-or-ignored.md)
+- [`zero_grad()` before `accumulate` dropped all micro-batches but the last](zero-grad-before-accumulate-dropped-micro-batches.md)
+- [`zero_grad(set_to_none=False)` had no effect](zero-gradients-were-dropped.md)
+- [A `BatchSampler` as `sampler` crashed the loader](unbatched-loader-getitems.md)
+- [A bit that flipped in a stored gradient was saved](corrupt-gradient-saved.md)
+- [A changed buffer with an infinity stalled the job](infinite-buffer-stalls.md)
+- [A continuing job trained on skipped batches](skipped-batches-return-in-a-chain.md)
+- [A continuing job warmed up on a skipped batch](warm-up-on-a-skipped-batch.md)
+- [A dataset that grew was trained on its first length](dataset-length-change-ignored.md)
+- [A failure in the last steps skipped batches](gaps-in-the-last-batches.md)
+- [A finished job left hundreds of good batches pending](rejected-batches-left-pending.md)
+- [A GradScaler stalled the job](loss-scale-stalls.md)
+- [A late verification released the next gradient](late-verification-released-next-gradient.md)
+- [A learner ended its loop on a fork's step with the parent's job id](learner-ended-its-loop-with-the-parent-job-id.md)
+- [A learner that alone evaluates was never admitted](evaluating-learner-never-admitted.md)
+- [A loaded best model got the buffers of the last step](loaded-model-lost-buffers.md)
+- [A parameter that an optimizer lists twice kept a placeholder gradient](duplicate-parameter-kept-a-placeholder.md)
+- [A replaced `collate_fn` was ignored](replaced-collate-fn-ignored.md)
+- [A replaced optimizer was ignored](replaced-optimizer-ignored.md)
+- [A reset inside `use_saved_state()` was dropped](flag-reset-in-evaluation-dropped.md)
+- [A rollback overwrote the program's own tensor](assigned-buffer-overwritten.md)
+- [A scheduler counted as saved because a saved object referred to it](referenced-scheduler-accepted.md)
+- [A second evaluation was refused](second-evaluation-refused.md)
+- [A step hook drew the same noise for all shards and seeds](equal-noise-on-all-shards.md)
+- [A step hook that reads a loop variable saves steps that cannot be replayed (open)](step-hook-reads-loop-variable.md)
+- [A step hook's own generator made saved steps unreachable](hook-generator-not-refused.md)
+- [A stream that differed after 16 items repeated or skipped samples](stream-differs-after-first-items.md)
+- [A stream without a worker ignores a change until its pass ends](stream-continues-old-iteration.md)
+- [A stream's items were copied too late, and too deeply](stream-item-copies.md)
+- [A weight hid an outlier in an unweighted tensor](weight-hides-outlier.md)
+- [All groups waited while a joiner read its stream](joiner-read-stream-in-epoch.md)
+- [An override was lost if other groups replaced its aborted step](override-lost-with-aborted-step.md)
+- [An undeclared scheduler restarted with its process](undeclared-scheduler.md)
+- [An undone step left a Lightning module in eval mode](undone-step-interrupted-hooks.md)
+- [Another `micro_batch_count` repeated or skipped samples](micro-batch-count-change.md)
+- [Another order of modules lost optimizer state and blocked replays](parameter-order.md)
+- [Assigning `data` detached a tensor from the saved state](tensor-data-assignment.md)
+- [Assignments that 0.3.0 logged were applied to other options](logged-assignments-shifted.md)
+- [Changes between loops and in evaluations were repeated or dropped](changes-between-loops.md)
+- [Changes that a PyTorch loop makes beside its gradient](adapter-loop-changes.md)
+- [Clipping omitted trainable parameters outside the optimizer](clipping-omitted-unoptimized-parameters.md)
+- [Debian's host name was advertised as a loopback address](advertised-loopback-alias.md)
+- [Each epoch's loader kept its workers](loader-workers-leaked.md)
+- [Each loop read a stream again from the start of its pass](stream-reread-per-loop.md)
+- [Each stream item retained a copy of its corpus](stream-items-retained-corpus.md)
+- [Integer buffers were averaged, and buffers hid outliers](integer-buffer-mean.md)
+- [Loader workers and DataLoader subclasses did not behave as in torch](loader-iteration-ignored.md)
+- [Momentum from 0 ended the job without naming a remedy](late-momentum-refused.md)
+- [The error for a wrapping optimizer blamed the loop](wrapped-optimizer-error.md)
+- [The launcher killed a program that saved its model](work-after-the-loop-killed.md)
+- [The library's threads drew from the program's generator](global-generator-race.md)
+- [The loader of a second dataset starts inside a pass](second-dataset-starts-inside-a-pass.md)
+- [The norm counted a weight of two pipeline stages twice](shared-weight-counted-twice.md)
+- [The parts of a split activation share a dropout mask](split-activation-shares-dropout-mask.md)
+- [The search for custom schedulers crashed other threads](scheduler-search-crashed-threads.md)
+- [Unreduced gradients of unsharded parameters passed the check](unreduced-gradients-pass.md)
+- [Unseeded groups kept different non-persistent buffers](random-non-persistent-buffer.md)
+- [Writes to `param_groups` and moved optimizer state differed from a plain loop](optimizer-options-differ.md)
+- [Zero and tiny weights, and weighted 8-bit floats](weight-range.md)
+
+### Disks, recovery and standbys
+
+- [`check` failed a correct job whose service file was missing](checker-missing-service-file.md)
+- [`chmod -R` marked the directories of a running job as copies](chmod-marked-running-directories-as-copies.md)
+- [`export --allow-older` ignored retained checkpoints](allow-older-ignored-retained-checkpoints.md)
+- [`recover` named the wrong disks](forced-recovery-named-wrong-disks.md)
+- [A copied empty disk verified old copies](copied-empty-disk-verified-old-copies.md)
+- [A disk that the update log had filled stalled the job for good](full-disk-stall.md)
+- [A failed resume was reported as a job without saved steps](resume-error-denied-saved-steps.md)
+- [A forced recovery mixed two histories](forced-recovery-histories.md)
+- [A forced recovery on an old log stalls (open)](forced-recovery-on-an-old-log.md)
+- [A forced recovery shrank a job](forced-recovery-shrank-the-job.md)
+- [A frozen group was not restarted after a service restart](frozen-group-after-service-restart.md)
+- [A hard-linked backup kept the reserve from freeing a full disk](backup-pins-reserve.md)
+- [A hard-linked backup shares the job's lock files (open)](linked-backup-shares-lock-files.md)
+- [A job from a restored backup wrote no checkpoint or model](restored-backup-wrote-no-outputs.md)
+- [A kill during the last checkpoint finished the job without it](kill-during-last-checkpoint.md)
+- [A launcher exited if its service was killed before it listened](service-killed-before-listening.md)
+- [A machine that was replaced from a copy forked the job](copied-machine-forked-the-job.md)
+- [A new session during the last checkpoint released the groups without it](new-session-skipped-last-checkpoint.md)
+- [A pause of the service removed healthy groups, or hid a dead one](service-pause-as-evidence.md)
+- [A recovery refused the groups that it waited for](recovery-refused-the-groups-it-awaited.md)
+- [A replaced machine forked the job](replaced-machine-forked-the-job.md)
+- [A restart after a forced recovery needs another force (open)](second-force-after-a-restart.md)
+- [A restored backup returned the abandoned history's best checkpoint](restored-backup-adopted-abandoned-best.md)
+- [A resume changed a backup made with `cp -al`](hard-linked-backup.md)
+- [A resumed job was killed in a first computation that had become slow](resumed-first-computation-killed.md)
+- [A rollback to step 0 and `load_export` lost state](requires-grad-not-restored.md)
+- [A run ends without its last checkpoint on a full disk without a reserve](last-checkpoint-on-a-full-disk-without-a-reserve.md)
+- [A run with a changed `apply_update` saved steps that no program could replay](changed-update-lost-head-checkpoint.md)
+- [A run's last checkpoint did not use the reserve](last-checkpoint-ignored-reserve.md)
+- [A service restart made a healthy launcher give up](service-restart-revived-crash-count.md)
+- [A service that received only small packets blocked a takeover](small-packets-blocked-a-takeover.md)
+- [A service with a slow disk admitted no learner](slow-service-disk-admitted-nobody.md)
+- [A slow writer corrupted a later checkpoint](reused-open-checkpoint.md)
+- [A standby confirmed a requeue](requeue-confirmed-by-a-standby.md)
+- [A standby resumes from old disks beside a service with the current log](standby-overrode-a-current-log.md)
+- [A standby takes over with a log that a restore has abandoned](standby-revives-an-abandoned-log.md)
+- [A standby that failed to start was never retried](standby-never-retried.md)
+- [A standby used the previous job's directory](standby-directory-of-previous-job.md)
+- [A standby with an earlier job's log never takes over (open)](standby-with-an-earlier-jobs-log.md)
+- [A takeover lost the job's settings and run id](settings-lost-at-takeover.md)
+- [A very fast restart copied a snapshot instead of replaying](fast-restart-copies-snapshot.md)
+- [A waiting `resize` or `rollback` misses a takeover](operation-missed-a-takeover.md)
+- [Abandoned Lightning checkpoints with a metric in their name were not rotated](abandoned-checkpoints-with-a-metric-remain.md)
+- [All copies stayed on one machine](copies-stay-on-one-machine.md)
+- [An admitted old disk dropped a saved step](admitted-old-disk-dropped-a-step.md)
+- [An old disk completed proofs](old-disk-completed-proofs.md)
+- [An old disk of one rank blocks a resume (open)](old-rank-disk-blocks-a-resume.md)
+- [An unsaved step blocks a resume](unsaved-step-blocks-a-resume.md)
+- [An update log of 0.3.0 with a NaN in bfloat16 did not replay](old-log-with-nan-did-not-replay.md)
+- [An upgrade revived restore points that 0.4.0 had deleted](upgrade-revived-restore-points.md)
+- [Congestion removes healthy groups, and a long copy delays a step](congestion-and-long-copies.md)
+- [Disks just above the minimum size stall the job](small-disk-stall.md)
+- [Empty disks completed proofs](empty-disks-completed-proofs.md)
+- [File-level restores lost steps](file-level-restores-lost-steps.md)
+- [Five slow syncs deleted every restore point](slow-disk-deleted-restore-points.md)
+- [Groups that were never admitted blocked a resume](unadmitted-groups-blocked-a-resume.md)
+- [Intact restore points were deleted as missing](restore-points-deleted-as-missing.md)
+- [No standby could take over after a power loss](no-takeover-without-group-count.md)
+- [One force dropped a saved step, and a replaced job's disk joined the new job](one-force-dropped-a-saved-step.md)
+- [One full disk deleted the retained checkpoints on all disks](one-full-disk-deleted-all-copies.md)
+- [One machine could hold all three copies of a chunk](copies-on-one-machine.md)
+- [One of two groups' checkpoint is replaced with random weights](loaded-checkpoint-replaced.md)
+- [One old disk dropped a saved step](old-disk-dropped-a-saved-step.md)
+- [One retained checkpoint ignored the retention interval](single-retained-checkpoint.md)
+- [One slow disk held a stage's first step for over twice its checkpoint time](overdue-base-checkpoint-repeated.md)
+- [Recoveries waited for groups that they did not need](recoveries-waited-for-unneeded-groups.md)
+- [Replacements forked a job at step 0](replacements-forked-step-zero.md)
+- [The default retention deletes the checkpoints of an upgraded job](upgrade-default-deleted-checkpoints.md)
+- [The last checkpoint was unrecorded, or had two copies](last-checkpoint-incomplete.md)
+- [The restore point of step 0 was not repaired](first-restore-point-not-repaired.md)
+- [Two old disks refuted a step with a retained checkpoint](old-disks-refuted-a-retained-step.md)
+
+### Other
+
+- [`extend_deadline` waited in a loader worker](extension-waited-in-worker.md)
+- [`extend_deadline` was lost if its block held the GIL](extension-lost-under-gil.md)
+- [`on_saved` ran twice for one step](on-saved-repeated-after-a-lost-commit.md)
+- [`TokenDataset` trained on the headers of appended arrays](token-file-headers.md)
+- [`use_saved_state` yielded states that no step had saved](saved-state-is-not-saved.md)
+- [A change next to `break` was dropped](change-at-break-dropped.md)
+- [A checksum that all groups acknowledged was replaced](confirmed-checksum-replaced.md)
+- [A failure without a traceback gave exit code 0](failure-without-traceback.md)
+- [A fast learner lost its updates after a long copy](updates-lost-during-replay.md)
+- [A full disk deleted older restore points of other disks](eviction-deletes-older-points.md)
+- [A group that is lost just after a move stalls the job](group-lost-after-a-move-stalls-the-job.md)
+- [A group that received only small packets hid a stall](small-packets-hid-a-stall.md)
+- [A group that repeated a long computation was killed as hung](long-recomputation-killed.md)
+- [A group that was paused in its data preparation blocked restarts](paused-preparation-blocked-restarts.md)
+- [A group was late for a computation that had ended](late-by-a-stale-heartbeat.md)
+- [A hang was charged to the host of rank 0](hang-charged-to-rank-zero.md)
+- [A heal across an unreplayable step repeated without end](unreplayable-step-repeated-heal.md)
+- [A heal lost changes of module attributes and non-persistent buffers](module-attributes-lost.md)
+- [A heal to an abandoned initial state required a second force](heal-to-an-abandoned-initial-state.md)
+- [A host that stalled the job had no faults](host-without-faults.md)
+- [A hung learner was never restarted](hung-learner.md)
+- [A job whose learners had no source was shown as starting](missing-holders-shown-as-starting.md)
+- [A job-wide hang in calls that hold the GIL went undetected](hang-in-gil-holds.md)
+- [A joiner's slow first computation stalled the job and killed the joiner](slow-first-computation.md)
+- [A killed group was shown as finished](killed-group-shown-as-finished.md)
+- [A learner that was slower than the job was never admitted](slow-learner-never-admitted.md)
+- [A link that lost large packets stalled a healthy majority](lost-directive-stalled-a-majority.md)
+- [A live member missed `on_saved`](on-saved-skipped.md)
+- [A logger of the rate was refused as a scheduler](rate-logger-refused.md)
+- [A long range of bad batches](bad-ranges.md)
+- [A new job inherited a logged conflict](conflict-of-an-earlier-job.md)
+- [A partition removed and readmitted groups in a cycle](partition-removal-cycle.md)
+- [A power loss removed a new data directory](unsynced-parent-directories.md)
+- [A range of 300 bad batches was never quarantined](bad-range-retried-forever.md)
+- [A rank missed a step after a reset connection](rank-missed-a-step.md)
+- [A rank with a frozen shard reported step 0 after its loop](frozen-rank-reported-step-zero.md)
+- [A removed group's older state restores no step (open)](removed-group-is-no-source.md)
+- [A replaced machine gives up if it starts an extended job early](replaced-machine-gives-up-on-extended-job.md)
+- [A restart trained beyond a `break` between two loops](restart-trained-beyond-a-break.md)
+- [A restart trained past a refused change](restart-skips-refused-change.md)
+- [A restarted program with several iterations fetched an update forever](missing-update-without-a-stall-reason.md)
+- [A resume on shifted machines started a new job](shifted-machines-start-new-job.md)
+- [A retried step removed a healthy group](retried-step-exceeds-the-progress-timeout.md)
+- [A returning machine ended its replacement](returning-machine-evicted-replacement.md)
+- [A slow first computation was killed while other groups waited for it](awaited-first-computation-killed.md)
+- [A slow rank 0 ended an extended job](slow-leader-ended-extended-job.md)
+- [A slow reader lost the members' last lines](slow-reader-lost-output.md)
+- [A slow source was reported as missing data](slow-source-reported-as-missing.md)
+- [A slow update removed healthy groups and quarantined a good batch](slow-update-taken-for-a-hang.md)
+- [A stalled job did not replace deleted stripes](no-repair-during-a-stall.md)
+- [A standby took over an upgraded job with default settings](upgraded-job-taken-over-with-defaults.md)
+- [A thread's `Trainer.log` suppresses the loss entries](logging-thread-suppressed-losses.md)
+- [A transfer had no logged end, and the checker excused it](transfer-without-logged-end.md)
+- [A URL became a local directory](urls-as-paths.md)
+- [A write of the loop was undone with only a warning](single-write-undone.md)
+- [An admitted rank installed an older snapshot](admitted-rank-installed-an-older-snapshot.md)
+- [An epoch of one group saved a flipped bit](single-group-saves-flipped-bit.md)
+- [An error on one connection ended the service or its acceptor](connection-errors-end-listeners.md)
+- [An update that only an unreachable group held was adopted in every epoch](unreachable-update-readopted.md)
+- [Another job at a listed address blocked commands and replacements](other-job-at-listed-address.md)
+- [Any user of the machine could control a job without a token](other-local-users.md)
+- [Computations of 45 s restarted the job after every step](long-computations-restart-job.md)
+- [Failing simulator seeds](failing-simulator-seeds.md)
+- [Faults of a process's environment](environment-faults.md)
+- [Goodput counted the steps that a rollback abandoned](goodput-counts-abandoned-steps.md)
+- [Hung batches delayed one step by over 60 s](two-hangs-in-one-step.md)
+- [Infinite summands ended rank 0](infinite-summands-ended-leader.md)
+- [Learners waited for a step that a forced recovery had dropped](learner-waited-for-a-dropped-step.md)
+- [Long work between two `iter_steps` calls removed a healthy group](work-between-iterations-taken-for-a-hang.md)
+- [Members behind a wrapper survived a kill of the launcher and its reapers](wrapped-members-survived-kill.md)
+- [Only some ranks got a warm-up after an abort](warm-up-on-some-ranks.md)
+- [Removed groups were released during a repair](release-during-a-repair.md)
+- [Short iterations extended the reconfiguration hold](short-iterations-extended-the-hold.md)
+- [Six failed seeds: one stall at step 0, and five wrong checks](six-seeds-one-stall-at-step-zero.md)
+- [Tests that failed now and then](intermittent-tests.md)
+- [The checker failed two correct jobs in one directory](checker-fails-two-jobs.md)
+- [The count of early gradient parts depended on scheduling](early-part-count-race.md)
+- [The dashboard and the status showed misleading values](misleading-dashboard-values.md)
+- [The original disks do not resume after their replacements are discarded](discarded-replacements-count-as-lost.md)
+- [The printed data directory did not resume the job](printed-directory-lacked-groups.md)
+- [The root of a partial sum was the sum of the roots](root-of-partial-sum.md)
+- [The selection of connected groups stalled a majority](greedy-selection-stalled-a-majority.md)
+- [The simulated operator refused required forces before step 0](required-stalls-before-step-zero.md)
+- [The status said "training" while no step could be saved](status-training-without-steps.md)
+- [Truncated histories passed the checker](truncated-histories-passed.md)
+- [Two groups got one MASTER_PORT](shared-master-port.md)
+- [Two reproductions of the end of a run now stall](bare-majority-in-reproductions.md)
+- [Updates depended on unseeded generators and on the thread count](update-not-replayable.md)
