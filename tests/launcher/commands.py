@@ -35,6 +35,13 @@ def is_alive(pid: int) -> bool:
     return False
 
 
+def is_alive_in(pid: int, directory: Path) -> bool:
+    """Process ids are reused within a minute of a parallel run, but not with this directory."""
+    with suppress(OSError):
+        return is_alive(pid) and Path(f"/proc/{pid}/cwd").samefile(directory)
+    return False
+
+
 class Command:
     def __init__(self, process: subprocess.Popen[bytes], log_path: Path) -> None:
         self.process, self._log_path = process, log_path
