@@ -125,6 +125,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A real S3 server in the tests](real-s3-server.md)
 - [A test suite that cannot fill the disk or hang](bounded-test-suite.md)
 - [Faults on separate machines](separate-machines.md)
+- [Figures of earlier versions](figures-of-earlier-versions.md)
 - [History checker and synthetic workload](history-checker.md)
 - [Protocol tests without patched source text](protocol-tests.md)
 - [Storage and heal figures on a loaded machine](storage-measurements.md)
