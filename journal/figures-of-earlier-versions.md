@@ -408,3 +408,34 @@ loaded machine. All 10 members carry a 112 MiB shard and a 16 MiB gradient over 
 |---|---|---|
 | Snapshot bytes fetched | 0 | 0: met |
 | From the restarted group's transfer to the start of its first contributing step | 2.6 steps (2.4-2.7) | 3: met |
+
+## Figures from other pages
+
+These stood on the pages about deployment, resizes, monitoring, PyTorch and the frameworks.
+
+- **Slurm 22.05**, with 8 nodes in network namespaces and fixed indexes: steps resumed 3.6 to 3.8 s after the loss of the first node, and about 1 s after that of another.
+- **Kubernetes 1.34**, without a kubelet: `kubernetes_replacement.py` lost one member's node three times in a row, and each replacement was scheduled within 54 s, of which 50 s is `--node-monitor-grace-period`.
+- **bfloat16:** after 30 clipped steps on three groups, t5-small equalled a loop that sums and clips in float32 bit for bit. A loop that does both in bfloat16 was 16% of the weights' movement away from both.
+- **Frameworks:** the relative errors of `tests/frameworks/test_faults.py` were 3 × 10⁻⁷ in float32, 0.003 under bfloat16 autocast and 0.01 with bfloat16 weights. `fine_tune_trainer.py` lowered distilgpt2's validation loss from 4.212
+  to 3.233 with `--steps 60`, and to 3.223 with `--steps 100 --lora`, in 3 groups of which one was killed. The plain `Trainer`, with one process and another sample order, reached 3.217 in both. Each is one run.
+
+`peer_workload.py --cases join resize --runs 3 --copy-seconds 3` removed and added one of 8 groups with 256 MiB each. These 9 samples were taken under a load of 40 to 60 from other programs.
+
+| Figure | Median | Maximum |
+|---|---|---|
+| Stall of a join | 0.20 s | 1.22 s |
+| Stall of a growth | 0.20 s | 0.50 s |
+| Stall of a shrink | 0.06 s | 0.44 s |
+| From a shrink to the group's exit | 3.1 s | 3.9 s |
+
+`seconds_lost.py` compared the incident history with the delay that a member saw, with 4 groups and steps of 0.1 s, in three runs on a loaded machine.
+
+| Fault | Recorded (s) | Seen by a member (s) |
+|---|---|---|
+| None | 0.00, 0.00, 0.00 | 0.01, -0.01, 0.01 |
+| Kill | 0.00, 0.00, 0.00 | -0.01, 0.00, 0.00 |
+| Kill and heal | 0.00, 0.01, 0.01 | 0.00, 0.00, 0.00 |
+| Frozen group | 0.92, 0.92, 0.92 | 0.91, 0.92, 0.92 |
+| Below the minimum for 3 s | 3.41, 3.55, 3.40 | 3.42, 3.55, 3.40 |
+| Service down for 3 s | 3.38, 4.86, 3.29 | 3.42, 4.91, 3.28 |
+| Failover | 0.33, 0.27, 0.40 | 0.37, 0.28, 0.43 |
