@@ -113,6 +113,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Running a framework's loop on a Replica](framework-integrations.md)
 - [Schedules, small state and metrics in the update](proposals-and-metrics.md)
 - [State on an accelerator](state-on-an-accelerator.md)
+- [The schedule keeps a stream on few groups](stream-affinity.md)
 - [Streams and samplers](sequential-sources.md)
 - [The audit](audit.md)
 - [The launcher fails a job whose program opens no Replica](unported-programs.md)

@@ -9,8 +9,7 @@ group exits. `benchmarks/stream_jobs.py` and `benchmarks/fixed_batch.py` now do.
 | The NumPy loader refused a `StatefulDataLoader` as unrepeatable. | Its digest was a pickle, and a tensor's pickle contains an address. | Tensors are compared by value. |
 | With 16 streams and 12 batches per step, each item was read 3.08 times, without a warning. | The warning's limit was 4. | The limit is 2. |
 
-**Not built.** The service could keep a stream on one group for any stream count. It would have to know that count, and the lists would have
-unequal lengths in most steps. A stream count that is a multiple of the batches per step costs nothing.
+The schedule now [keeps each stream on few groups](stream-affinity.md), for any stream count.
 
 **Wrong measurements.** Timed by `on_saved`, the step of an exit seemed to take 0.45 s, which is less than a step without a fault, probably because the callback
 of the step before was delayed. It is now timed by the submissions. Six joins of one group also triggered the service's backoff, and the job

@@ -295,6 +295,8 @@ class Schedule(Record, frozen=True):
     is_reproducible: bool = False
     """No batch leaves its step, and no sum depends on the lists."""
     audit_interval: int = 0
+    stream_count: int = 0
+    """Unless it is 0, `protocol.stream_affinity` orders the batches of each step of the pool."""
 
 
 class RestorePoint(Record, frozen=True):

@@ -4,6 +4,7 @@ The first steps of a schedule are explicit rows, inherited from the previous epo
 computed and prefetched batches stay valid. Later steps assign the pool, which is `returned`
 followed by all integers from `next_index` that are not `skipped`, to `contributors` in order.
 Each gets one batch, or with a fixed global batch, a run whose length follows its share.
+In a job with stateful streams, the batches of each such step are permuted first.
 """
 
 import re
@@ -16,6 +17,7 @@ from msgspec.structs import replace
 
 from epochfence.protocol.batch_counts import get_batch_count, split_batch_count, sum_batch_counts
 from epochfence.protocol.records import BatchLists, FailedBatch, Record, Schedule
+from epochfence.protocol.stream_affinity import order_offsets
 
 MAX_BATCH_COUNT = 1 << 62
 MAX_SUSPECT_ROW_COUNT = 64
@@ -130,8 +132,17 @@ def _get_list_bounds(schedule: Schedule, step: int) -> Sequence[int]:
     return split_batch_count(get_batch_count(schedule.batch_counts, step), schedule.shares)
 
 
-def _list_pool_entries(schedule: Schedule, start: int, stop: int) -> tuple[int, ...]:
-    return tuple(sorted(_get_pool_entry(schedule, offset) for offset in range(start, stop)))
+def _order_pool_offsets(schedule: Schedule, step_offset: int, batch_count: int) -> Sequence[int]:
+    if not (schedule.stream_count and batch_count):
+        return range(batch_count)
+    first_batch = _get_pool_entry(schedule, step_offset)
+    return order_offsets(schedule.stream_count, batch_count, first_batch)
+
+
+def _list_pool_entries(
+    schedule: Schedule, step_offset: int, offsets: Iterable[int]
+) -> tuple[int, ...]:
+    return tuple(sorted(_get_pool_entry(schedule, step_offset + offset) for offset in offsets))
 
 
 def get_batch_list(schedule: Schedule, step: int, group: int) -> tuple[int, ...]:
@@ -142,10 +153,9 @@ def get_batch_list(schedule: Schedule, step: int, group: int) -> tuple[int, ...]
     index = bisect_left(schedule.contributors, group)
     if schedule.contributors[index : index + 1] != (group,):
         return ()
-    if not schedule.batch_counts:
-        return (_get_pool_entry(schedule, _get_pool_offset(schedule, step) + index),)
     offset, bounds = _get_pool_offset(schedule, step), _get_list_bounds(schedule, step)
-    return _list_pool_entries(schedule, offset + bounds[index], offset + bounds[index + 1])
+    offsets = _order_pool_offsets(schedule, offset, bounds[-1])
+    return _list_pool_entries(schedule, offset, offsets[bounds[index] : bounds[index + 1]])
 
 
 def get_batch_index(schedule: Schedule, step: int, group: int) -> int | None:
@@ -158,15 +168,15 @@ def get_batch_lists(schedule: Schedule, step: int) -> BatchLists:
     if (row := _find_row(schedule, step)) is not None:
         return {group: (each,) if isinstance(each, int) else each for group, each in row.items()}
     offset, groups = _get_pool_offset(schedule, step), schedule.contributors
-    if not schedule.batch_counts:
+    if not (schedule.batch_counts or schedule.stream_count):
         if offset >= len(schedule.returned) and not schedule.skipped:
             return dict(zip(groups, zip(count(_get_pool_entry(schedule, offset))), strict=False))
         return {g: (_get_pool_entry(schedule, offset + i),) for i, g in enumerate(groups)}
+    bounds = _get_list_bounds(schedule, step)
+    offsets = _order_pool_offsets(schedule, offset, bounds[-1])
     return {
-        group: _list_pool_entries(schedule, offset + start, offset + stop)
-        for group, (start, stop) in zip(
-            groups, pairwise(_get_list_bounds(schedule, step)), strict=True
-        )
+        group: _list_pool_entries(schedule, offset, offsets[start:stop])
+        for group, (start, stop) in zip(groups, pairwise(bounds), strict=True)
         if start < stop
     }
 

@@ -10,6 +10,7 @@ import numpy as np
 from epochfence.errors import ConfigurationError
 from epochfence.member.replica import Replica
 from epochfence.protocol.steps import Step
+from epochfence.protocol.stream_affinity import STREAM_COUNT_INPUT
 from epochfence.state.memory import Array
 from epochfence.streams import stream_set, table
 from epochfence.streams.items import ItemHandler
@@ -48,6 +49,7 @@ class StreamLoader:
         first_items, template = run_trial(settings)
         digest = stream_set.describe_order(settings, first_items)
         self._inputs = {"sample_order": digest, "batch_size": batch_size, "stream_seed": seed}
+        self._inputs[STREAM_COUNT_INPUT] = stream_count
         self.cursors: Array = np.zeros(stream_set.TABLE_BYTES, np.uint8)
         self._rank, self._rank_count = data_parallel_rank, data_parallel_size
         layout = stream_set.StreamLayout(stream_count, data_parallel_size)

@@ -23,8 +23,6 @@ from epochfence.streams.reader import (
 
 logger = logging.getLogger(__name__)
 TABLE_BYTES = 48 << 10
-MAX_IDLE_ROUNDS = 8
-"""A reader is closed once the job has passed over its stream this often without this process."""
 MAX_READS_PER_PART = 2
 """A higher average is logged as a warning."""
 SIZE_MARGIN_BYTES = 24
@@ -92,7 +90,9 @@ class StreamSet:
         if not self.layout.count_per_rank:
             reader.on_part_skipped = self._record_digest
         self._readers[stream_index] = reader, index
-        idle_count = MAX_IDLE_ROUNDS * self.layout.micro_batch_count
+        # Up to this distance, resuming from a cursor may read more than continuing does.
+        idle_count = CURSOR_INTERVAL + self.settings.block_part_count
+        idle_count *= self.layout.micro_batch_count
         while self._readers[oldest := next(iter(self._readers))][1] < index - idle_count:
             del self._readers[oldest]
         return reader
@@ -108,8 +108,7 @@ class StreamSet:
         if is_due and self._read_count > MAX_READS_PER_PART * self._requested_count:
             logger.warning(
                 "this process reads %.1f batches of its streams for each that it uses; pass a "
-                "stream_count that is a multiple of the job's --batches-per-step, or else of each "
-                "number of groups that it runs with",
+                "stream_count of at least twice the job's group count",
                 self._read_count / self._requested_count,
             )
 

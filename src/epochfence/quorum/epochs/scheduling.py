@@ -22,6 +22,7 @@ from epochfence.protocol.schedule import (
     parse_batch_position,
     record_checkpoint_positions,
 )
+from epochfence.protocol.stream_affinity import find_stream_count
 from epochfence.quorum.state import JobState
 from epochfence.quorum.state.group import SPEED_SAMPLE_COUNT, Role
 from epochfence.quorum.steps import quarantine
@@ -144,6 +145,8 @@ def plan_next_schedule(
         )
     if schedule.first_step > first_step:
         schedule = prepend_row(schedule, get_batch_lists(previous, first_step))
+    assert state.job is not None
+    schedule = replace(schedule, stream_count=find_stream_count(state.job.inputs))
     table = state.checkpoints
     snapshots = (state.commit and state.commit.checkpoint, table.complete, table.newest)
     return record_checkpoint_positions(schedule, previous, (s.step for s in snapshots if s))

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from itertools import chain, islice
 from typing import NamedTuple
 
+from epochfence.protocol.stream_affinity import order_offsets
 from epochfence.testing.checker.completeness import is_loss_explained
 from epochfence.testing.checker.evidence import Epoch, Evidence, ReportedBatches
 from epochfence.testing.checker.messages import Schedule
@@ -88,7 +89,10 @@ def _assign_batches(schedules: list[Schedule], step: int) -> Batches:
     )
     returned = schedule.returned[start : start + count]
     offset = max(0, start - len(schedule.returned))
-    pool = chain(returned, _list_fresh(schedule, offset, count - len(returned)))
+    indexes = [*returned, *_list_fresh(schedule, offset, count - len(returned))]
+    if schedule.stream_count and indexes:
+        indexes = [indexes[i] for i in order_offsets(schedule.stream_count, count, indexes[0])]
+    pool = iter(indexes)
     lengths = zip(schedule.contributors, _list_lengths(schedule, count), strict=False)
     return {group: tuple(sorted(islice(pool, length))) for group, length in lengths if length}
 

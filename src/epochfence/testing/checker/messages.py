@@ -82,6 +82,7 @@ class Schedule(Record, frozen=True):
     batch_lists: tuple[dict[int, tuple[int, ...]], ...] = ()
     batch_counts: tuple[tuple[int, Annotated[int, msgspec.Meta(ge=1, le=1 << 20)]], ...] = ()
     shares: tuple[Annotated[int, msgspec.Meta(ge=1)], ...] = ()
+    stream_count: Annotated[int, msgspec.Meta(ge=0)] = 0
 
 
 class AdoptedStep(Record, frozen=True):

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from epochfence.protocol.stream_affinity import STREAM_COUNT_INPUT
 from epochfence.state.memory import Array
 from epochfence.torch.determinism import derive_seed
 
@@ -56,6 +57,8 @@ class SampleOrder:
     """The consecutive batches that one batch index stands for."""
     source_digest: str = ""
     """Of the first items of a sampler or a stream, which then decides the order."""
+    stream_count: int = 0
+    """Of one data-parallel rank's stateful streams."""
 
     def describe_inputs(self) -> dict[str, int | str]:
         """Return what determines the samples of a batch, apart from the job's seed."""
@@ -66,6 +69,7 @@ class SampleOrder:
             "first_batch_index": self.first_batch_index,
             "data_parallel_size": self.data_parallel_size,
             **({"sample_order": self.source_digest} if self.source_digest else {}),
+            **({STREAM_COUNT_INPUT: self.stream_count} if self.stream_count else {}),
         }
 
     def list_parts(self, batch_index: int) -> range:

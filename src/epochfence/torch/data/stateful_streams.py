@@ -89,7 +89,7 @@ def open_streams(
     layout = StreamLayout(stream_count, order.data_parallel_size, order.micro_batch_count or 1)
     streams = StreamSet(settings, layout)
     exchange = CursorExchange(streams, digest, template, get_table)
-    return replace(order, source_digest=digest), streams, exchange
+    return replace(order, source_digest=digest, stream_count=stream_count), streams, exchange
 
 
 def open_shared_stream(
