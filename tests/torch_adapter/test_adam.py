@@ -70,6 +70,21 @@ def test_state_equals_torchs(dtype, options, is_native, monkeypatch):
         assert bool(calls) == is_native
 
 
+def test_small_float32_tensors_equal_torchs_in_one_call(monkeypatch):
+    def create_small_tensors(dtype):
+        tensors = [torch.randn(size) for size in range(1, 70)]
+        for tensor in tensors[::3]:
+            tensor[-1], tensor[0] = math.nan, -math.inf
+        return [*tensors, torch.randn(()), torch.randn(1, 5).t(), torch.randn(3, 1, 2)]
+
+    expected = train_state(ExactSquareRoots, torch.float32, create_small_tensors)
+    train_state(replace_square_roots, torch.float32, create_overlapping_tensors)  # Runs the probe.
+    calls, step_adam = [], adam.step_adam
+    monkeypatch.setattr(adam, "step_adam", lambda *task: calls.append(step_adam(*task)))
+    assert train_state(replace_square_roots, torch.float32, create_small_tensors) == expected
+    assert len(calls) == 3 * HAS_FUSED_KERNELS
+
+
 @pytest.fixture
 def mesh(monkeypatch):
     monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
@@ -125,7 +140,7 @@ def test_probe_rejects_a_reference_that_differs_in_one_bit():
 
 
 def test_autograd_detects_a_graph_from_before_the_step():
-    parameter = nn.Parameter(torch.ones(adam.MIN_ELEMENT_COUNT))
+    parameter = nn.Parameter(torch.ones(5))
     loss = parameter.square().sum()
     loss.backward(retain_graph=True)
     with replace_square_roots():

@@ -13,13 +13,19 @@ typedef struct {
     float decay, first_weight, beta2, second_weight, correction, epsilon, step_size;
 } Scalars;
 
+/* A range of one parameter's bytes. */
 typedef struct {
-    Py_buffer views[BUFFER_COUNT];
+    Py_ssize_t addresses[BUFFER_COUNT], byte_count;
     Scalars scalars;
     int is_bfloat16;
     Py_ssize_t offsets[OUTPUT_COUNT]; /* These are in the state, or negative if not recorded. */
-    BlockSums table;
     SumRange sums[OUTPUT_COUNT];
+} Piece;
+
+typedef struct {
+    Piece *pieces;
+    Py_ssize_t piece_count, byte_count;
+    BlockSums table;
     Parity parity;
 } Task;
 
@@ -68,29 +74,33 @@ INLINED void step_elements(void *parameters, void *first_moments, void *second_m
 }
 
 /* Each output's blocks are hashed as soon as they are complete, from the first-level cache. */
-INLINED void step_buffers(Task *task) {
+INLINED void step_piece(Task *task, const Piece *piece) {
     SumBlock *sum_block = select_sum_block();
     uint8_t *data[BUFFER_COUNT], *is_recorded = task->table.is_recorded.buf;
-    for (int k = 0; k < BUFFER_COUNT; k++) data[k] = task->views[k].buf;
-    Py_ssize_t size = task->views[PARAMETER].len, block_starts[OUTPUT_COUNT];
+    for (int k = 0; k < BUFFER_COUNT; k++) data[k] = (uint8_t *)piece->addresses[k];
+    Py_ssize_t size = piece->byte_count, block_starts[OUTPUT_COUNT];
     for (int k = 0; k < OUTPUT_COUNT; k++)
-        block_starts[k] = task->offsets[k] < 0 ? size : -task->offsets[k] & (BLOCK_BYTES - 1);
+        block_starts[k] = piece->offsets[k] < 0 ? size : -piece->offsets[k] & (BLOCK_BYTES - 1);
     for (Py_ssize_t start = 0; start < size; start += BLOCK_BYTES) {
         Py_ssize_t count = Py_MIN(BLOCK_BYTES, size - start);
         uint8_t *parameters = data[PARAMETER] + start, *gradients = data[GRADIENT] + start;
         uint8_t *first = data[FIRST_MOMENT] + start, *second = data[SECOND_MOMENT] + start;
-        if (task->is_bfloat16)
-            step_elements(parameters, first, second, gradients, count / 2, task->scalars, true);
-        else step_elements(parameters, first, second, gradients, count / 4, task->scalars, false);
+        if (piece->is_bfloat16)
+            step_elements(parameters, first, second, gradients, count / 2, piece->scalars, true);
+        else step_elements(parameters, first, second, gradients, count / 4, piece->scalars, false);
         for (int k = 0; k < OUTPUT_COUNT; k++) {
             if (block_starts[k] + BLOCK_BYTES > start + count) continue;
-            Py_ssize_t offset = task->offsets[k] + block_starts[k], index = offset / BLOCK_BYTES;
-            sum_block(data[k] + block_starts[k], get_block_sum(&task->sums[k], index),
+            Py_ssize_t offset = piece->offsets[k] + block_starts[k], index = offset / BLOCK_BYTES;
+            sum_block(data[k] + block_starts[k], get_block_sum(&piece->sums[k], index),
                       get_columns(&task->parity, offset));
             is_recorded[index] = true;
             block_starts[k] += BLOCK_BYTES;
         }
     }
+}
+
+INLINED void step_buffers(Task *task) {
+    for (Py_ssize_t i = 0; i < task->piece_count; i++) step_piece(task, &task->pieces[i]);
 }
 
 /* VECTORIZED cannot name a target with both AVX2 and FMA. */
@@ -112,22 +122,31 @@ static void dispatch_step(Task *task) {
         step_buffers(task);
 }
 
-static bool prepare_task(Task *task) {
-    Py_ssize_t size = task->views[PARAMETER].len;
+static bool prepare_piece(Task *task, PyObject *description, Piece *piece) {
+    Py_ssize_t *addresses = piece->addresses, *offsets = piece->offsets;
+    Scalars *scalars = &piece->scalars;
+    if (!PyArg_Parse(description, "((nnnn)n(fffffff)p(nnn))", &addresses[PARAMETER],
+                     &addresses[FIRST_MOMENT], &addresses[SECOND_MOMENT], &addresses[GRADIENT],
+                     &piece->byte_count, &scalars->decay, &scalars->first_weight, &scalars->beta2,
+                     &scalars->second_weight, &scalars->correction, &scalars->epsilon,
+                     &scalars->step_size, &piece->is_bfloat16, &offsets[PARAMETER],
+                     &offsets[FIRST_MOMENT], &offsets[SECOND_MOMENT]))
+        return false;
     for (int k = 0; k < BUFFER_COUNT; k++) {
-        if (task->views[k].len == size) continue;
-        PyErr_SetString(PyExc_ValueError, "parameter, moments and gradient differ in length");
+        if (addresses[k]) continue;
+        PyErr_SetString(PyExc_ValueError, "a parameter, moment or gradient has no storage");
         return false;
     }
+    task->byte_count += piece->byte_count;
     for (int k = 0; k < OUTPUT_COUNT; k++)
-        if (task->offsets[k] >= 0 &&
-            !acquire_sum_range(&task->table, task->offsets[k], size, &task->sums[k]))
+        if (offsets[k] >= 0 &&
+            !acquire_sum_range(&task->table, offsets[k], piece->byte_count, &piece->sums[k]))
             return false;
     return true;
 }
 
 static void run_task(Task *task) {
-    PyThreadState *thread = release_gil(task->views[PARAMETER].len * BUFFER_COUNT);
+    PyThreadState *thread = release_gil(task->byte_count * BUFFER_COUNT);
     /* A helper thread may have inherited a mode that flushes subnormal numbers. */
     fenv_t environment;
     fegetenv(&environment);
@@ -139,23 +158,19 @@ static void run_task(Task *task) {
 }
 
 static PyObject *step_adam(PyObject *module, PyObject *arguments) {
-    Task task = {.offsets = {-1, -1, -1}};
-    Py_buffer *views = task.views;
-    Scalars *scalars = &task.scalars;
-    PyObject *block_sums = Py_None;
-    if (!PyArg_ParseTuple(arguments, "(w*w*w*y*)(fffffff)p|O(nnn)", &views[PARAMETER],
-                          &views[FIRST_MOMENT], &views[SECOND_MOMENT], &views[GRADIENT],
-                          &scalars->decay, &scalars->first_weight, &scalars->beta2,
-                          &scalars->second_weight, &scalars->correction, &scalars->epsilon,
-                          &scalars->step_size, &task.is_bfloat16, &block_sums,
-                          &task.offsets[PARAMETER], &task.offsets[FIRST_MOMENT],
-                          &task.offsets[SECOND_MOMENT]))
-        return NULL;
-    if (acquire_block_sums(block_sums, &task.table) && prepare_task(&task)) run_task(&task);
-    for (int k = 0; k < OUTPUT_COUNT; k++) release_sum_range(&task.sums[k]);
+    PyObject *descriptions, *block_sums;
+    if (!PyArg_ParseTuple(arguments, "O!O", &PyTuple_Type, &descriptions, &block_sums)) return NULL;
+    Task task = {.piece_count = PyTuple_GET_SIZE(descriptions)};
+    if (!(task.pieces = PyMem_Calloc(task.piece_count, sizeof(Piece)))) return PyErr_NoMemory();
+    bool is_valid = acquire_block_sums(block_sums, &task.table);
+    for (Py_ssize_t i = 0; is_valid && i < task.piece_count; i++)
+        is_valid = prepare_piece(&task, PyTuple_GET_ITEM(descriptions, i), &task.pieces[i]);
+    if (is_valid) run_task(&task);
+    for (Py_ssize_t i = 0; i < task.piece_count; i++)
+        for (int k = 0; k < OUTPUT_COUNT; k++) release_sum_range(&task.pieces[i].sums[k]);
     release_block_sums(&task.table);
-    for (int k = 0; k < BUFFER_COUNT; k++) PyBuffer_Release(&views[k]);
-    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+    PyMem_Free(task.pieces);
+    return is_valid ? Py_NewRef(Py_None) : NULL;
 }
 
 static PyMethodDef METHODS[] = {{"step_adam", step_adam, METH_VARARGS, NULL}, {NULL}};

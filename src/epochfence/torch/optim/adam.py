@@ -1,5 +1,6 @@
 """Adam and AdamW in one pass over memory, where torch makes eight. The bytes are the same."""
 
+import math
 import sys
 from collections.abc import Callable, Sequence
 from functools import cache
@@ -13,15 +14,11 @@ from torch import Tensor, nn
 from epochfence.state._adam import step_adam
 from epochfence.state.block_sums import NO_OFFSET, get_offered_sums
 from epochfence.state.memory import map_parallel
-from epochfence.torch.tensors import (
-    get_dense_strides,
-    get_local_tensor,
-    is_distributed,
-    view_as_array,
-)
+from epochfence.torch.tensors import get_dense_strides, get_local_tensor, is_distributed
 
-MIN_ELEMENT_COUNT = 1 << 12
-TASK_BYTES = 1 << 20
+MIN_ELEMENT_COUNTS = {torch.float32: 1, torch.bfloat16: 1 << 12}
+"""Logged updates have stepped smaller bfloat16 tensors with torch, whose NaNs have other bits."""
+TASK_BYTES = 2 << 20
 PROBE_ELEMENT_COUNT = (1 << 14) - 1
 _FLAGS = ("amsgrad", "has_complex", "maximize", "capturable", "differentiable")
 _FIXED_OPTIONS = {**dict.fromkeys(_FLAGS, False), "grad_scale": None, "found_inf": None}
@@ -49,6 +46,8 @@ def _select_local_operands(operands: _Operands) -> _Operands:
 
     Logged updates have stepped bfloat16 shards with torch's loops, whose NaNs have other bits.
     """
+    if not is_distributed(operands[0]):
+        return operands
     *tensors, step_count = operands
     distributed = [tensor for tensor in tensors if is_distributed(tensor)]
     layouts = {(t.device_mesh, t.placements, t.shape, t.dtype) for t in distributed}
@@ -62,46 +61,56 @@ def _select_local_operands(operands: _Operands) -> _Operands:
 def _are_disjoint_plain_tensors(tensors: Sequence[Tensor]) -> bool:
     if any(type(tensor) not in (Tensor, nn.Parameter) for tensor in tensors):
         return False
-    if any(tensor.stride() != get_dense_strides(tensor) for tensor in tensors):
+    if not all(t.is_contiguous() or t.stride() == get_dense_strides(t) for t in tensors):
         return False
-    ranges = sorted((tensor.data_ptr(), tensor.data_ptr() + tensor.nbytes) for tensor in tensors)
-    return all(end <= start for (_, end), (start, _) in pairwise(ranges))
+    spans = sorted((tensor.data_ptr(), tensor.nbytes) for tensor in tensors)
+    return all(start + size <= next_start for (start, size), (next_start, _) in pairwise(spans))
 
 
 def _supports_operands(operands: _Operands, reference: _Reference) -> bool:
+    """The native step receives only addresses, so all four tensors must have one layout."""
     parameter = operands[0]
-    if parameter.numel() < MIN_ELEMENT_COUNT:
+    dtype, shape, strides = parameter.dtype, parameter.shape, parameter.stride()
+    if not parameter.is_cpu or parameter.numel() < MIN_ELEMENT_COUNTS.get(dtype, math.inf):
         return False
-    layout = (Tensor, parameter.dtype, parameter.shape, parameter.stride())
-    return (
-        parameter.dtype in (torch.float32, torch.bfloat16)
-        and all((type(t), t.dtype, t.shape, t.stride()) == layout for t in operands[1:4])
-        and matches_reference(reference, parameter.dtype)
-    )
+    for tensor in operands[1:4]:
+        is_plain = type(tensor) is Tensor and tensor.is_cpu and tensor.dtype is dtype
+        if not (is_plain and tensor.shape == shape and tensor.stride() == strides):
+            return False
+    return matches_reference(reference, dtype)
 
 
 def _step_natively(rows: Sequence[_Operands], options: dict[str, Any]) -> None:
     beta1, beta2, rate, weight_decay, epsilon = (options[name] for name in _PROBE_NUMBERS)
-    tasks: list[tuple[Any, ...]] = []
-    sums = get_offered_sums()
-    for parameter, gradient, first_moment, second_moment, step_count in rows:
-        step = step_count.add_(1).item()
-        scalars = (
+
+    @cache
+    def compute_scalars(step: float) -> tuple[float, ...]:
+        return (
             *(1 - rate * weight_decay, 1 - beta1, beta2, 1 - beta2),
             *((1 - beta2**step) ** 0.5, epsilon, rate / (1 - beta1**step)),
         )
-        outputs = (parameter, first_moment, second_moment)
-        torch.autograd.graph.increment_version(outputs)
-        buffers = [view_as_array(t).ravel("K").view(np.uint8) for t in (*outputs, gradient)]
-        offsets = [
-            sums.claim_tensor(t.data_ptr(), t.nbytes) if sums else NO_OFFSET for t in outputs
-        ]
-        is_bfloat16 = parameter.dtype == torch.bfloat16
-        for start in range(0, parameter.nbytes, TASK_BYTES):
-            pieces = [buffer[start : start + TASK_BYTES] for buffer in buffers]
-            starts = [offset if offset == NO_OFFSET else offset + start for offset in offsets]
-            tasks.append((pieces, scalars, is_bfloat16, sums and sums.buffers, starts))
-    map_parallel(lambda task: step_adam(*task), tasks, sum(4 * row[0].nbytes for row in rows))
+
+    # A Python number would be converted to a tensor once per step count.
+    torch._foreach_add_([row[4] for row in rows], torch.ones((), device="cpu"), alpha=1)
+    torch.autograd.graph.increment_version([t for row in rows for t in (row[0], row[2], row[3])])
+    sums, tasks, free_bytes = get_offered_sums(), list[list[Any]](), 0
+    for parameter, gradient, first_moment, second_moment, step_count in rows:
+        scalars, size = compute_scalars(step_count.item()), parameter.nbytes
+        addresses = [t.data_ptr() for t in (parameter, first_moment, second_moment, gradient)]
+        offsets = [sums.claim_tensor(a, size) if sums else NO_OFFSET for a in addresses[:3]]
+        for start in range(0, size, TASK_BYTES):
+            if start:
+                addresses = [address + TASK_BYTES for address in addresses]
+                offsets = [each if each == NO_OFFSET else each + TASK_BYTES for each in offsets]
+            if (byte_count := min(TASK_BYTES, size - start)) > free_bytes:
+                tasks.append([])
+                free_bytes = TASK_BYTES
+            free_bytes -= byte_count
+            is_bfloat16 = parameter.dtype is torch.bfloat16
+            tasks[-1].append((addresses, byte_count, scalars, is_bfloat16, offsets))
+    buffers = sums.buffers if sums else None
+    total_bytes = sum(4 * row[0].nbytes for row in rows)
+    map_parallel(lambda task: step_adam(tuple(task), buffers), tasks, total_bytes)
 
 
 def _step_with_reference(
@@ -134,7 +143,8 @@ def step_parameters(reference: _Reference, *lists: list[Tensor], **options: Any)
     if not (rows_by_support[True] and _are_disjoint_plain_tensors([row[0] for row in rows])):
         return reference(*lists, **options)
     # A DTensor's version is separate from its shard's.
-    written = (tensor for row in whole_rows for tensor in (row[0], *row[2:4]))
-    torch.autograd.graph.increment_version(list(filter(is_distributed, written)))
-    _step_with_reference(rows_by_support[False], options, reference)
+    sharded_rows = (row for row in whole_rows if is_distributed(row[0]))
+    torch.autograd.graph.increment_version([t for row in sharded_rows for t in (row[0], *row[2:4])])
+    if rows_by_support[False]:
+        _step_with_reference(rows_by_support[False], options, reference)
     return _step_natively(rows_by_support[True], options)
