@@ -1,5 +1,6 @@
 """Fingerprints, copies and the mirror. Each wait between streams is shown to be necessary."""
 
+import threading
 from contextlib import closing
 
 import numpy as np
@@ -8,6 +9,9 @@ import torch
 from device.workload import open_device
 
 from epochfence import ConfigurationError, DeviceError
+from epochfence.rank.effects import RestoreState
+from epochfence.rank.state_worker import Callbacks, StateWorker
+from epochfence.rank.threads import RankThreads
 from epochfence.torch.device import fingerprint, transfers
 from epochfence.torch.device.backend import DeviceBackend
 from epochfence.torch.device.fingerprint import (
@@ -159,12 +163,18 @@ def test_download_must_retain_its_sources(is_retained):
     assert transfers.find_corrupt_arrays([download]) == ([] if is_retained else [0])
 
 
-@needs_emulation
-def test_mirror_is_copied_once_per_hash_and_behind_the_next_computation():
+def create_counting_backend():
+    """Each update adds 1 to the weights."""
     tensors = {"weights": torch.zeros(1 << 16, device=DEVICE)}
     arrays, mirror = create_state_arrays(tensors)
     state = arrays | {"host": np.zeros(1)}
     backend = DeviceBackend(mirror, state, lambda *_: tensors["weights"].add_(1), (), None)
+    return backend, tensors, arrays
+
+
+@needs_emulation
+def test_mirror_is_copied_once_per_hash_and_behind_the_next_computation():
+    backend, tensors, arrays = create_counting_backend()
     with closing(backend):
         for step in (1, 2, 3):
             backend.apply_update(None, step)
@@ -173,3 +183,27 @@ def test_mirror_is_copied_once_per_hash_and_behind_the_next_computation():
         assert not arrays["weights"].any()
         complete_manifest()
         assert (arrays["weights"] == 3).all()
+
+
+def test_abort_waits_for_the_copy_of_the_update_that_it_undoes():
+    is_awaited, errors, completions = threading.Event(), [], []
+
+    class ObservedThreads(RankThreads):
+        def wait_for_readers(self):
+            is_awaited.set()
+            super().wait_for_readers()
+
+    backend, tensors, arrays = create_counting_backend()
+    with closing(backend), closing(ObservedThreads(None, errors.append)) as threads:
+        callbacks = Callbacks(apply_update=None, on_saved=None, compute_summand=None)
+        worker = StateWorker(backend, callbacks, None, None, threads, completions.append)
+        backend.shard.save_initial_state()
+        saved_position = backend.shard.position
+        backend.apply_update(None, 1)
+        complete_manifest = backend.record_applied_state(None)
+        manifest = threads.read_state(lambda: is_awaited.wait(10) and complete_manifest())
+        flags = {"undoes_update": True, "restores_initial_state": False}
+        worker.execute_task(RestoreState(1, **flags, skipped_request_id=None))
+        assert manifest.result().checksum != saved_position[1]
+    assert [(each.step, each.checksum) for each in completions] == [saved_position]
+    assert not (errors or tensors["weights"].any() or arrays["weights"].any())

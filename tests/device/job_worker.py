@@ -66,6 +66,8 @@ def run_member():
         if take_fault("update-flip"):
             flip_bit(weight)
 
+    if take_fault("lost-memory"):
+        del os.environ["EPOCHFENCE_SAVED_COPY"]
     if RANK_COUNT == 1:
         optimizer.register_step_post_hook(corrupt_update)
     with Replica(
@@ -76,7 +78,8 @@ def run_member():
             "rollback", index=rollback.step_index, job_id=replica.job_id
         ),
     ) as replica:
-        record_event("started", group=group, pid=os.getpid())
+        local_index = int(os.environ["EPOCHFENCE_LOCAL_INDEX"])
+        record_event("started", group=group, pid=os.getpid(), local_index=local_index)
         for step in replica.iter_steps(1 << 30):
             if not step.is_warmup and Path(f"flip-{group}-{RANK}").exists():
                 replica.wait_for_saved_step()  # The mirror's copy has ended.
