@@ -38,6 +38,30 @@ A fused kernel would be specific to one kind of device.
 - The launcher keeps `LOCAL_RANK` as the rank within its group. Making it unique would have given every framework its own device
   for free, but breaks scripts that download data where it is 0. `select_device` uses the member's index on the machine instead.
 
+## Removing each wait
+
+Each row is one edit of the source, with the first test of `tests/device` that then failed on the emulated device.
+
+| Removed | Failing test |
+|---|---|
+| The copy stream's wait for the computation | `test_mirror_follows_the_device_and_loads_it` |
+| The host's wait for an event | The same |
+| The event's position on the copy stream, by recording it on the current one | The same |
+| The reference to a download's sources | The same |
+| The wait for a load of the device | The same |
+| That wait and its comparison | `test_host_must_wait_for_each_copy` |
+| The wait for the mirror before a hash | `test_mirror_is_copied_once_per_hash_and_behind_the_next_computation` |
+| The wait for the mean's upload | `test_training_equals_a_plain_loop` |
+| The wait for the state's fingerprint | The same |
+| A bucket's wait for its copy in the backward pass | The same |
+| The wait for the remaining gradients at submission | The same |
+| The gradient stream's call of a bucket's wait | `test_gradients_leave_once_and_during_the_backward_pass` |
+| The training thread's wait for the mirror before an abort | `test_abort_waits_for_the_copy_of_the_update_that_it_undoes` |
+
+The last edit first passed all tests of one process, since a job of one group finishes each copy inside the update. Its test was added for that.
+The job with faults also proved less than its name: it rolled back only to step 0, and the group with the empty disk still had its
+launcher's saved copy. A second job now requires state bytes from the peers, and rolls back to a checkpoint of trained state.
+
 ## Not measured
 
 No GPU was available, so the step has no timing. The emulated device's times mean nothing, since its copies are `memcpy` calls.
