@@ -1,4 +1,4 @@
-"""The benchmark runs to its end with a small model. Its times on an emulated device mean nothing."""
+"""The benchmark runs to its end with a small model. An emulated device gives no valid times."""
 
 import json
 import sys
