@@ -4,6 +4,7 @@ import socket
 import socketserver
 import struct
 import threading
+import time
 from types import SimpleNamespace
 
 from epochfence.storage import export_file, files
@@ -16,14 +17,30 @@ class _Handler(socketserver.StreamRequestHandler):
     def handle(self):
         while header := self.rfile.read(REQUEST.size):
             sent_bytes, received_bytes = REQUEST.unpack(header)
+            self.server.requests.append((time.monotonic(), sent_bytes, received_bytes))
             self.rfile.read(sent_bytes)
             self.wfile.write(bytes(received_bytes))
 
 
-def start_server(address):
-    server = socketserver.ThreadingTCPServer(address, _Handler)
-    server.daemon_threads = True
-    threading.Thread(target=server.serve_forever, daemon=True).start()
+class FileServer(socketserver.ThreadingTCPServer):
+    daemon_threads = True
+    request_queue_size = 256
+
+    def __init__(self, address):
+        super().__init__(address, _Handler)
+        self.requests = []
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def summarize_traffic(self, start_time):
+        """Return the volume of each direction, and when its first and last request arrived."""
+        summary = {}
+        for name, column in (("write", 1), ("read", 2)):
+            rows = [row for row in self.requests if row[0] >= start_time and row[column] > 1]
+            if rows:
+                summary[f"{name}_mib"] = sum(row[column] for row in rows) / 2**20
+                summary[f"first_{name}_seconds"] = rows[0][0] - start_time
+                summary[f"last_{name}_seconds"] = rows[-1][0] - start_time
+        return summary
 
 
 def route_exports_through(address):

@@ -1,9 +1,9 @@
 """Measures the training time that an upload or an export costs on saturated links.
 
-Each group has a host whose link tc limits, and sleeps for --compute-seconds per step. The store is
-MinIO on the bridge of a private network. The holders' exports go to a local directory, but each of
-their bytes also crosses the link. In `fetching_export`, one process on the first host fetches the
-state instead. Prints one JSON object.
+Each group has a host whose link tc limits, and sleeps for --compute-seconds per step. Its ranks
+divide the state and the gradient. The store is MinIO on the bridge of a private network. The
+holders' exports go to a local directory, but each of their bytes also crosses the link. In
+`fetching_export`, one process on the first host fetches the state instead. Prints one JSON object.
 
     python benchmarks/upload_cost.py --transfer upload
 """
@@ -50,10 +50,11 @@ def run_member(arguments):
     from epochfence import Replica
 
     remote_files.route_exports_through(FILE_SERVER_ADDRESS)
-    gradient = np.ones(int(arguments.gradient_mib * 2**18), np.float32)
+    gradient = np.ones(int(arguments.gradient_mib * 2**18 / arguments.group_size), np.float32)
 
-    filter_count = int(arguments.state_mib - arguments.gradient_mib)
-    filters = np.random.default_rng(0).random((filter_count, 16, 16, 1024), np.float32)
+    filter_count = int(8 * (arguments.state_mib - arguments.gradient_mib) / arguments.group_size)
+    rank = int(os.environ["EPOCHFENCE_RANK"])
+    filters = np.random.default_rng(rank).random((filter_count, 16, 16, 128), np.float32)
     if arguments.channels_last:
         filters = filters.transpose(0, 3, 1, 2)
     state = {"model.filters": filters, "model.weights": gradient.copy()}
@@ -62,7 +63,7 @@ def run_member(arguments):
         state["model.weights"] += gradients["gradient"]
 
     def record_saved_step(saved):
-        if os.environ["EPOCHFENCE_GROUP"] == "0":
+        if os.environ["EPOCHFENCE_GROUP"] == "0" and rank == 0:
             with open(Path(arguments.member, "saved"), "a") as file:
                 print(time.monotonic(), file=file)
 
@@ -101,7 +102,7 @@ class Job(ExitStack):
         self.enter_context(closing(minio)).create_bucket("bucket")
         options = [f"--groups={arguments.groups}", f"--listen={QUORUM}", "--retained-checkpoints=0"]
         options += ["--checkpoint-url=s3://bucket/job", "--retained-uploads=1"]
-        remote_files.start_server(FILE_SERVER_ADDRESS)
+        self._file_server = remote_files.FileServer(FILE_SERVER_ADDRESS)
         interval = arguments.upload_interval if arguments.transfer == "upload" else 3600
         options += [f"--upload-interval={interval}", "--heartbeat-timeout=10"]
         self._start_process([*COMMAND, "serve", *options, f"--data-dir={self.directory}/service"])
@@ -109,6 +110,7 @@ class Job(ExitStack):
         for group in range(arguments.groups):
             options = [f"--quorum={QUORUM}", f"--group={group}", "--standbys=0"]
             options += [f"--data-dir={self.directory}/{group}"]
+            options += [f"--group-size={arguments.group_size}"]
             host = ["ip", "netns", "exec", f"n{group}"]
             self._start_process([*host, *COMMAND, "run", *options, "--", *program])
 
@@ -130,7 +132,8 @@ class Job(ExitStack):
         step_seconds = statistics.median(later - earlier for earlier, later in pairwise(steady))
         seconds = times[last] - times[first]
         lost_seconds = seconds - (last - first) * step_seconds
-        return {"seconds": seconds, "step_seconds": step_seconds, "lost_seconds": lost_seconds}
+        sample = {"seconds": seconds, "step_seconds": step_seconds, "lost_seconds": lost_seconds}
+        return sample | self._file_server.summarize_traffic(times[first])
 
     def export_state(self, transfer):
         output = self.directory / "export"
@@ -171,6 +174,7 @@ def main():
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
     parser.add_argument("--groups", type=int, default=6)
+    parser.add_argument("--group-size", type=int, default=1)
     parser.add_argument("--state-mib", type=float, default=120)
     parser.add_argument("--gradient-mib", type=float, default=3)
     parser.add_argument("--compute-seconds", type=float, default=0)
