@@ -28,6 +28,7 @@ from epochfence.checkpoint.file import (
     write_rank_header,
 )
 from epochfence.checkpoint.info import ExportInfo
+from epochfence.checkpoint.rounds import plan_rounds
 from epochfence.checkpoint.stopped_job import StoppedJob, open_stopped_job
 from epochfence.checkpoint.weights import (
     count_tensor_bytes,
@@ -56,12 +57,7 @@ from epochfence.protocol.service_messages import (
     SnapshotGrant,
 )
 from epochfence.protocol.stripe_sources import select_sources
-from epochfence.protocol.uploads import (
-    ExportLocation,
-    ExportPhase,
-    SharedExportResult,
-    UploadLocation,
-)
+from epochfence.protocol.uploads import ExportLocation, SharedExportResult, UploadLocation
 from epochfence.state.manifest import Manifest, split_chunks
 from epochfence.state.memory import Array, allocate_buffer
 from epochfence.state.metrics import separate_metrics
@@ -349,16 +345,15 @@ class _Lease:
                 checksum = self._fetch_weights_checksum(rank, manifest, info.step)
             self._write_deadline = time.monotonic() + timeout
             write_rank_header(directory, rank, manifest, info, checksum)
-        # Some file systems lose one of two machines' writes to a file, so all precede the reads.
-        phases: list[ExportPhase] = ["write", "verify"]
+        rounds = plan_rounds(directory, self._grant.sources)
         with ExitStack() as stack:
             if block_bytes > 1:
-                phases.insert(0, "stage")
+                rounds.insert(0, ExportLocation(str(directory), "stage"))
                 for rank in range(len(manifests)):
                     (path := get_staging_path(directory, rank)).touch(0o600)
                     stack.callback(path.unlink)
-            for phase in phases:
-                if error := self._request_holders(ExportLocation(str(directory), phase), timeout):
+            for location in rounds:
+                if error := self._request_holders(location, timeout):
                     logger.info(
                         "fetching step %d, since its holders cannot write it: %s", info.step, error
                     )

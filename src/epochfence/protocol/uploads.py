@@ -71,6 +71,21 @@ class ExportLocation(Message, frozen=True):
 
     directory: str
     phase: ExportPhase = "write"
+    round_index: int = 0
+    round_count: int = 1
+    """A rank writes in round `rank % round_count`, and verifies in the next one.
+
+    The phase "verify" is the round with `round_index == round_count`, in which no rank writes.
+    """
+
+    def get_rank_phase(self, rank: int) -> ExportPhase | None:
+        """Return None if `rank` is idle in this round."""
+        if self.phase == "stage":
+            return "stage"
+        write_round_index = rank % self.round_count
+        if self.round_index == write_round_index:
+            return "write"
+        return "verify" if self.round_index == write_round_index + 1 else None
 
 
 class SharedExportResult(Message, frozen=True):

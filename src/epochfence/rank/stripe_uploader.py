@@ -101,11 +101,13 @@ class StripeUploader:
             if command.stripe.index == 0 and not cancelled.is_set():
                 shard.write_manifest(manifest)
             return
+        if (phase := location.get_rank_phase(self._rank)) is None:
+            return
         file = ExportFile(Path(location.directory), self._rank, manifest, find_chunk)
-        if location.phase == "stage":
+        if phase == "stage":
             transfer, indexes = file.stage_chunk, file.select_staged_chunks(indexes)
         else:
-            transfer = file.write_chunk if location.phase == "write" else file.verify_chunk
+            transfer = file.write_chunk if phase == "write" else file.verify_chunk
             indexes = file.select_written_chunks(indexes)
 
         def transfer_chunk(index: int) -> None:
