@@ -57,7 +57,7 @@ The limit assumes a link that is always busy. Losses below it are possible becau
 reads took 2.2, 2.4 and 1.9 s instead of 1.6, 1.9 and 1.6 s, and the job lost 0.6, 0.4 and 0.3 s instead of 0.3, 0.2 and 0.4 s. Only two ranks of a link work at a time, so that difference can be larger where
 every rank has its own cores and the file system is faster than one process.
 
-**What stands in the way.** With one rank per link, the export is at its limit of twice the share, and misses the target by about 14 points. Meeting it needs either a weaker verification or a file per holder, which readers
+**What stands in the way.** With one rank per link, the export is at its limit of twice the share, and loses a mean of 16 points above the share, where the target is 2. Meeting that needs either a weaker verification or a file per holder, which readers
 of `rank-N.safetensors` would not load. An export of an upload on another machine costs the job only that upload. The uploads met the target in 5 of these 12 transfers, with a mean of 2.2 points.
 
 ## Weights-only and transposed exports
