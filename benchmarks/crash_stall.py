@@ -18,7 +18,7 @@ import tempfile
 import threading
 import time
 from contextlib import ExitStack
-from itertools import pairwise
+from itertools import cycle, pairwise
 from pathlib import Path
 
 import limited_links
@@ -144,19 +144,28 @@ def measure_crashes(job, arguments):
     gaps = job.wait_for_steps(1, group_count, STEADY_STEP_COUNT)
     step_seconds = statistics.median(gaps[-STEADY_STEP_COUNT:])
     reduce_seconds = step_seconds - arguments.forward_seconds
-    stalls, admission_stalls = [], []
+    stalls, losses, admission_stalls = [], [], []
+    # Group 0 is the observer. A group that fails repeatedly would wait for its backoff.
+    delays = [0, *([] if arguments.second_crash is None else [arguments.second_crash])]
+    stride = max(1, (group_count - 1) // max(1, arguments.crashes * len(delays)))
+    victims, member_count = cycle(range(group_count - 1, 0, -stride)), group_count
     for index in range(arguments.crashes):
-        # Group 0 is the observer. A group that fails repeatedly would wait for its backoff.
-        victim = group_count - 1 - index % (group_count - 1)
-        (job.directory / f"stay-down-{victim}").touch()
         first_phase, last_phase = arguments.phases
         phase = first_phase + (last_phase - first_phase) * (index + 0.5) / arguments.crashes
-        (job.directory / "delay").write_text(str(reduce_seconds * phase))
-        (job.directory / "delay").rename(job.directory / f"crash-{victim}")
-        gaps = job.wait_for_steps(len(job.read_steps()) - 1, group_count - 1, 2)
+        for delay, victim in zip(delays, victims, strict=False):
+            (job.directory / f"stay-down-{victim}").touch()
+            (job.directory / "delay").write_text(str(reduce_seconds * phase + delay))
+            (job.directory / "delay").rename(job.directory / f"crash-{victim}")
+            member_count -= 1
+        gaps = job.wait_for_steps(len(job.read_steps()) - 1, member_count, 2)
         stalls.append(max(gaps) - step_seconds)
-        (job.directory / f"stay-down-{victim}").unlink()
-        gaps = job.wait_for_steps(len(job.read_steps()) - 1, group_count, 2)
+        losses.append(sum(max(0, gap - step_seconds) for gap in gaps))
+        if arguments.no_rejoin:
+            continue
+        for path in job.directory.glob("stay-down-*"):
+            path.unlink()
+        member_count = group_count
+        gaps = job.wait_for_steps(len(job.read_steps()) - 1, member_count, 2)
         admission_stalls.append(max(gaps) - step_seconds)
     steps = [step for path in job.directory.glob("saved-*") for step in job.read_steps(path.name)]
     result = {
@@ -164,6 +173,7 @@ def measure_crashes(job, arguments):
         "mean_stall_share": statistics.fmean(stalls or [0]) / reduce_seconds,
         "max_stall_share": max(stalls, default=0) / reduce_seconds,
         "stall_seconds": stalls,
+        "lost_seconds": losses,
         "admission_stall_seconds": admission_stalls,
     }
     result = {name: np.round(value, 2).tolist() for name, value in result.items()}
@@ -184,6 +194,8 @@ def main():
     parser.add_argument(
         "--phases", type=float, nargs=2, default=(0, 1), help="the crashes' range, in all-reduces"
     )
+    parser.add_argument("--second-crash", type=float, help="seconds after each first one")
+    parser.add_argument("--no-rejoin", action="store_true", help="killed groups stay down")
     parser.add_argument("--weighted", action="store_true", help="unequal gradient weights")
     parser.add_argument("--compression", action="store_true", help="int8")
     parser.add_argument("--python", default=sys.executable, help="that of the version to measure")
