@@ -36,6 +36,10 @@ class Relay:
                 target.sendall(self.filters[direction](data))
         shut_down_sockets([source, target])
 
+    def forward_upstream(self, data: bytes) -> None:
+        """Let a filter pass a part of its bytes before it blocks. For the latest connection."""
+        self._sockets[-1].sendall(data)
+
     def close(self) -> None:
         shut_down_sockets([self._listener, *self._sockets])
         for item in (self._listener, *self._sockets):

@@ -77,6 +77,41 @@ def test_results_of_several_sources_and_sizes_complete_the_update(serve_results)
     assert download_results(create_results([(0, 250_000, 10), QUARTERS[0]]), addresses)
 
 
+def test_late_results_are_not_requested(serve_results):
+    source = create_results([*QUARTERS, WITHHELD])
+    late_results = [(span, source.get_bytes(span).copy()) for span in source.spans[1:3]]
+    source.outputs[0][100_000:300_000] = 0  # A request for these would fail its checksum.
+    own = create_results(QUARTERS[:1])
+    own = Results(KEY, own.outputs, own.spans, late_results)
+    assert download_results(own, [serve_results(source)])
+
+
+def test_slice_and_its_parts_are_not_both_requested(serve_results, monkeypatch):
+    """The source of the whole slice answers once the other one has been asked for a part."""
+    is_part_claimed, requested = threading.Event(), []
+    claim_spans = ResultDownload._claim_spans
+
+    def claim_in_order(self, current, remaining, min_bytes):
+        if remaining and remaining[0][1][2] == 400_000:
+            is_part_claimed.wait(10)
+        request = claim_spans(self, current, remaining, min_bytes)
+        requested.extend(span[:3] for span in request.values())
+        is_part_claimed.set()
+        return request
+
+    monkeypatch.setattr(ResultDownload, "_claim_spans", claim_in_order)
+    monkeypatch.setattr(download, "MIN_OVERDUE_SECONDS", 60)
+    monkeypatch.setattr(download, "LATE_INVENTORY_SECONDS", 60)
+    addresses = [serve_results(create_results(parts)) for parts in (QUARTERS, [(0, 0, 400_000)])]
+    assert download_results(create_results([QUARTERS[0], WITHHELD]), addresses)
+    assert sorted(requested) == QUARTERS[1:]
+
+
+def test_slice_is_requested_whole_if_no_source_has_its_missing_part(serve_results):
+    source = create_results([(0, 0, 400_000), WITHHELD])
+    assert download_results(create_results(QUARTERS[1:]), [serve_results(source)])
+
+
 def test_update_is_incomplete_without_the_withheld_block(serve_results):
     own = create_results(QUARTERS[:1])
     assert download_results(own, [serve_results(create_results(QUARTERS))]) is None

@@ -87,6 +87,14 @@ class Collective:
         return self._reduction.finished_spans if self._reduction else ()
 
     @property
+    def late_results(self) -> Sequence[tuple[ResultSpan, Array]]:
+        """The results of the last operation that have arrived after its abort, with their bytes.
+
+        The sequence may grow, and may be read from any thread.
+        """
+        return self._reduction.late_results if self._reduction else ()
+
+    @property
     def has_own_results(self) -> bool:
         """Whether the last operation has computed every result that this member owns."""
         return self._reduction is not None and not self._reduction.missing_sum_count

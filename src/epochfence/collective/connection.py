@@ -66,6 +66,8 @@ class PeerConnection:
         self.is_keepalive_due = False
         self.destination: memoryview | None = None
         """The memory for the payload of `header`. If None, the payload is discarded."""
+        self.is_late = False
+        """`destination` belongs to no running operation, and its payload is not verified here."""
         self._is_payload_hashed = True
         self._header_buffer = memoryview(bytearray(HEADER_BYTES))
         self._header_fill = 0
@@ -106,11 +108,17 @@ class PeerConnection:
         self, destination: memoryview, *, is_verified_later: bool, exceeds_cache: bool
     ) -> None:
         """The cipher's tags cover the wire, so an encrypted payload need not be hashed twice."""
-        self.destination = destination
+        self.destination, self.is_late, self._is_payload_hashed = destination, False, True
         if self.decryptor:
             is_small = len(destination) < MIN_UNHASHED_BYTES
             self._is_payload_hashed = is_small or not is_verified_later
             self.decryptor.set_cache_bypass(exceeds_cache and not self._is_payload_hashed)
+
+    def set_late_destination(self, destination: memoryview | None) -> None:
+        """Move the received part of the payload to `destination`. None discards the payload."""
+        if destination and self.destination:
+            destination[: self._payload_fill] = self.destination[: self._payload_fill]
+        self.destination, self.is_late, self._is_payload_hashed = destination, True, False
 
     def read_payload(self, header: Header) -> PayloadState:
         """Read a part of the payload, at most to the end of a fragment."""
@@ -176,7 +184,7 @@ class PeerConnection:
         return not self.unsent
 
     def release_arrays(self) -> bool:
-        """Drop all references to the operation's memory, keeping both streams well-formed.
+        """Drop all references to the payload that is being sent, keeping the stream well-formed.
 
         Return whether a partly sent frame was abandoned.
         """
@@ -188,7 +196,7 @@ class PeerConnection:
             self.unsent.append(bytes([Marker.ABANDON]))
         if self.unsent:
             self.unsent = [memoryview(b"".join(self.unsent))]
-        self.destination = self._later_fragments = None
+        self._later_fragments = None
         self.has_unsent_payload = False
         return is_abandoned
 

@@ -32,7 +32,7 @@ class Kind(IntEnum):
     INVENTORY = 6
     """The checksums of the receiver's operands that the sender holds from an earlier attempt."""
     REUSE = 7
-    """Replaces a CONTRIBUTION whose checksum is in the receiver's inventory."""
+    """Replaces a CONTRIBUTION whose checksum, the payload, is in the receiver's inventory."""
     READY = 8
     """The sender has memory for results."""
 
@@ -63,6 +63,10 @@ class Header(NamedTuple):
     """If not 0, a `Marker` byte separates the payload into fragments of this size."""
     phase: int = 0
     """The index of the operation in its attempt."""
+
+    @property
+    def key(self) -> OperationKey:
+        return (self.epoch, self.attempt, self.step, self.phase)
 
 
 def hash_text(text: str) -> int:

@@ -18,6 +18,7 @@ from epochfence.collective.frames import (
     OperationKey,
     encode_header,
 )
+from epochfence.collective.late_frames import LateFrames
 from epochfence.collective.link import Link
 from epochfence.collective.mesh import UNREACHABLE_TICKS, Mesh
 from epochfence.collective.operands import OperandStore
@@ -64,6 +65,8 @@ class Lane:
         self._operation: Operation | None = None
         self._operand_stores: dict[int, OperandStore] = defaultdict(OperandStore)
         """By phase."""
+        self._late: LateFrames | None = None
+        """Of the last operation that has ended, if it was resumable and is incomplete."""
         self._sendable: dict[Link, None] = {}
         self._next_tick: float | None = None
         self._tick_count = self._ticks_without_payload = 0
@@ -82,6 +85,7 @@ class Lane:
     def set_epoch(self, job: int, epoch: int, neighbors: dict[int, Address]) -> None:
         self._end_operation()
         if job != self._job:
+            self._late = None
             self._mesh.set_neighbors(epoch, {})
         if (job, epoch) != (self._job, self._key[0]):
             self._job = job
@@ -89,21 +93,33 @@ class Lane:
         self._mesh.set_neighbors(epoch, neighbors)
         self._resume_parked()
         # A connection to a host that has restarted is reset only when it is written to.
+        self._announce_key()
+
+    def _announce_key(self) -> None:
+        """Tell each peer that no further frame of an earlier operation follows."""
         for connection in list(self._mesh.connections):
-            self._send_control(connection, Kind.KEEPALIVE)
+            if connection.unsent:
+                connection.unsent.append(self._encode_header(Kind.KEEPALIVE))
+            else:
+                self._send_control(connection, Kind.KEEPALIVE)
 
     def start_operation(
         self, reduction: Reduction, blocks: list[Block], window: int, inputs: InputProgress
     ) -> None:
         self._end_operation()
         self._set_key(reduction.key, reduction.layout)
+        if self._late and self._late.reduction.step != reduction.step:
+            self._late = None
+        if self._late:
+            self._announce_key()
         if reduction.is_aborted:
             reduction.release_lane(False)
             self._resume_parked()
             return
         try:
             store = self._operand_stores[reduction.key[3]]
-            self._operation = Operation(reduction, blocks, window, store, inputs)
+            late_peers = self._late.peers if self._late else frozenset()
+            self._operation = Operation(reduction, blocks, window, store, inputs, late_peers)
         except Exception as error:
             reduction.release_lane(False, CollectiveError((), f"cannot start: {error!r}"))
             return
@@ -128,9 +144,11 @@ class Lane:
 
     def release_memory(self) -> None:
         self._operand_stores.clear()
+        for peer in list(self._late.peers) if self._late else ():
+            self._end_late_frames(peer)
+        self._late = None
 
     def stop(self) -> None:
-        self.release_memory()
         self._is_running = False
         self.poller.refuse_calls()
 
@@ -145,6 +163,7 @@ class Lane:
                 for connection in list(self._mesh.connections):
                     self._mesh.close_connection(connection)
         self._end_operation()
+        self.release_memory()
         self._mesh.set_neighbors(0, {})
         for connection in list(self._mesh.connections):
             self._mesh.close_connection(connection)
@@ -187,16 +206,31 @@ class Lane:
         self.unreachable = ()
         self._sendable.clear()
         is_complete = error is None and operation.is_complete()
-        if not is_complete:
-            for link in self._mesh.links.values():
-                link.queue.clear()
-                if link.connection is not None:
-                    # The peer must not take an abandoned frame for a lost one.
-                    link.sent_count -= link.connection.release_arrays()
+        is_interrupted = operation.reduction.is_resumable and not is_complete
+        self._late = late = operation.create_late_frames() if is_interrupted else None
+        for link in () if is_complete else self._mesh.links.values():
+            link.queue.clear()
+            if late and link.peer_key > self._key:
+                late.peers.discard(link.peer)
+            if (connection := link.connection) is not None:
+                # The peer must not take an abandoned frame for a lost one.
+                link.sent_count -= connection.release_arrays()
+                header = connection.header if connection.destination else None
+                connection.set_late_destination(
+                    late.allocate_destination(header) if late and header else None
+                )
         self._meter.end_operation(is_complete, phase=self._key[3])
         if self._meter.get_rate() is None:
             self._mesh.limit_flows(None)
         operation.reduction.release_lane(is_complete, error)
+
+    def _end_late_frames(self, peer: int) -> None:
+        """The inventory for `peer` is final from now on."""
+        if self._late and peer in self._late.peers:
+            self._late.peers.remove(peer)
+            if (operation := self._operation) is not None:
+                operation.send_inventory(peer)
+                self._queue_frames(operation)
 
     def _fail_operation(self, peer: int, reason: str) -> None:
         self._end_operation(CollectiveError((peer,), f"all-reduce with group {peer}: {reason}"))
@@ -224,16 +258,19 @@ class Lane:
             if header is None or connection.is_parked or connection.is_closed:
                 return
             state = connection.read_payload(header)
-            if connection.destination is None:
+            if connection.destination is None or connection.is_late:
                 self._schedule_tick()
                 connection.is_keepalive_due = True
             else:
                 self._ticks_without_payload, self.received_at = 0, time.monotonic()
             if state is PayloadState.PARTIAL:
                 return
-            is_accepted = state is PayloadState.COMPLETE and connection.destination is not None
+            payload = connection.destination if state is PayloadState.COMPLETE else None
             connection.header = connection.destination = None
-            if is_accepted and self._operation is not None:
+            if payload and connection.is_late:
+                if self._late:
+                    self._late.add_frame(header, payload)
+            elif payload and self._operation is not None:
                 self._mesh.links[header.sender].received_count += 1
                 self._operation.complete_receive(header)
                 self._queue_frames(self._operation)
@@ -252,10 +289,15 @@ class Lane:
             raise ProtocolError(f"unexpected frame of kind {header.kind} from {header.sender}")
         link.retry_seconds = 0.0
         connection.header = header if header.payload_bytes else None
-        key, operation = (header.epoch, header.attempt, header.step, header.phase), self._operation
-        is_rejected = False
+        key, late = header.key, self._late if header.job == self._job else None
+        if header.job == self._job and key > link.peer_key:
+            link.peer_key = key
+        if late and key > late.reduction.key:
+            self._end_late_frames(link.peer)
+        operation, is_rejected = self._operation, False
         if header.job != self._job or key < self._key or (key == self._key and not operation):
-            is_rejected = True
+            connection.set_late_destination(late.allocate_destination(header) if late else None)
+            is_rejected = connection.destination is None
         elif key > self._key:
             is_same_attempt = key[:2] == self._key[:2]
             if (

@@ -7,6 +7,7 @@ from collections import deque
 from collections.abc import Callable
 
 from epochfence.collective.connection import PeerConnection
+from epochfence.collective.frames import BEFORE_FIRST_STEP, OperationKey
 from epochfence.collective.send_queue import Payload
 from epochfence.errors import RefusedError
 from epochfence.protocol.records import Address
@@ -28,6 +29,8 @@ class Link:
         self.first_epoch = first_epoch
         """A connection from an earlier epoch may come from a replaced process of the group."""
         self.connection: PeerConnection | None = None
+        self.peer_key: OperationKey = (0, BEFORE_FIRST_STEP, 0, 0)
+        """The latest operation in the peer's frames."""
         self.disconnected_ticks = 0
         self.is_removed = False
         self.queue: deque[Payload] = deque()

@@ -62,5 +62,8 @@ class OperandStore:
             operand = self._operands[key] = Operand(data)
         return operand
 
+    def add_operand(self, key: OperandKey, data: Array, checksum: int) -> None:
+        self._operands[key] = Operand(data, checksum)
+
     def discard_operands(self) -> None:
         self._operands = {}

@@ -3,28 +3,25 @@
 import struct
 from bisect import bisect_right
 from collections import Counter, defaultdict, deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from functools import cached_property
 
 from epochfence.collective.frames import Header, Kind
+from epochfence.collective.late_frames import LateFrames
 from epochfence.collective.operands import PARTIAL_SUM_SENDER, Operand, OperandKey, OperandStore
 from epochfence.collective.pacing import count_active_flows
 from epochfence.collective.plans import Hop, Source, Stage
-from epochfence.collective.reduction import Block, InputProgress, Reduction, ResultSpan, get_bytes
+from epochfence.collective.reduction import Block, InputProgress, Reduction, get_bytes
 from epochfence.collective.send_queue import Payload, Priority, SendQueue
 from epochfence.errors import ProtocolError
-from epochfence.state.memory import Array, ArrayChecksum
+from epochfence.state.memory import Array, ArrayChecksum, compute_checksum
 
 _INVENTORY_ENTRY = struct.Struct("<IIQ")
 """The block, the first element and the checksum. One byte of padding precedes the entries."""
 _PADDING = b"\0"
+_CHECKSUM = struct.Struct("<Q")
 MAX_CACHED_BYTES = 16 << 20
 """More operands than this, in one lane, leave the CPU's cache before they are summed."""
-
-
-def _get_key(block: Block, sender: int, span: range, source: Source) -> OperandKey:
-    byte_count = len(span) * block.plan.dtypes[source].itemsize
-    return (sender, block.output_index, block.start + span.start, byte_count)
 
 
 class _BlockProgress:
@@ -48,6 +45,7 @@ class Operation:
     hashes and queues the inputs of at most `window_blocks` blocks ahead of the links.
 
     In a resumable reduction, each peer gets an INVENTORY, and a READY before it may send results.
+    The INVENTORY for one of `late_peers` waits for `send_inventory`.
     """
 
     def __init__(
@@ -57,6 +55,7 @@ class Operation:
         window_blocks: int,
         store: OperandStore,
         inputs: InputProgress,
+        late_peers: Set[int] = frozenset(),
     ) -> None:
         self.reduction = reduction
         self.receive_counts: Counter[int] = Counter()
@@ -95,7 +94,16 @@ class Operation:
         self.exceeds_cache = byte_count > MAX_CACHED_BYTES
         keys = (key for _, _, key in self._iter_operands())
         self._is_repeated = store.begin_operation(reduction.step, byte_count, keys)
-        self._send_inventories()
+        self._uninformed_peers: dict[int, list[tuple[int, int, OperandKey]]] = {
+            peer: [] for peer in self._control_peers
+        }
+        """For each peer that lacks its inventory, the block, start and key of its operands."""
+        is_listed = self._control_peers and self._is_repeated
+        for index, hop, key in self._iter_operands() if is_listed else ():
+            self._uninformed_peers[hop.peer].append((index, hop.span.start, key))
+        for peer, operands in list(self._uninformed_peers.items()):
+            if not (operands and peer in late_peers):
+                self.send_inventory(peer)
         self.read_inputs()
 
     @cached_property
@@ -113,16 +121,22 @@ class Operation:
         for index, block in enumerate(self._blocks):
             for _, hop in block.plan.receives.values():
                 if hop.kind is Kind.CONTRIBUTION:
-                    yield index, hop, _get_key(block, hop.peer, hop.span, hop.source)
+                    yield index, hop, block.get_operand_key(hop.peer, hop.span, hop.source)
 
-    def _send_inventories(self) -> None:
-        entries = {peer: [_PADDING] for peer in self._control_peers}
-        for index, hop, key in self._iter_operands() if entries and self._is_repeated else ():
-            if (checksum := self._store.get_checksum(key)) is not None:
-                entries[hop.peer].append(_INVENTORY_ENTRY.pack(index, hop.span.start, checksum))
-        for peer, parts in entries.items():
-            payload = Payload(Kind.INVENTORY, 0, 0, memoryview(b"".join(parts)))
-            self._queue.add_control_frame(peer, payload)
+    def send_inventory(self, peer: int) -> None:
+        """Does nothing if `peer` has had its inventory, or needs none."""
+        if (operands := self._uninformed_peers.pop(peer, None)) is None:
+            return
+        entries = (
+            _INVENTORY_ENTRY.pack(index, start, checksum)
+            for index, start, key in operands
+            if (checksum := self._store.get_checksum(key)) is not None
+        )
+        data = memoryview(_PADDING + b"".join(entries))
+        self._queue.add_control_frame(peer, Payload(Kind.INVENTORY, 0, 0, data))
+
+    def create_late_frames(self) -> LateFrames:
+        return LateFrames(self.reduction, self._blocks, self._store, self._control_peers)
 
     def read_inputs(self) -> None:
         """Start the blocks whose inputs have become ready, and any sums that lacked the outputs."""
@@ -202,8 +216,10 @@ class Operation:
             return get_bytes(self._get_elements(progress, entry[1])) if has_outputs else None
         operand = self._get_operand(progress.block, entry[1])
         if header.kind == Kind.REUSE:
-            is_offered = self._is_repeated and operand.checksum is not None
-            return memoryview(bytearray(1)) if is_offered else None
+            if not self._is_repeated or operand.checksum is None:
+                return None
+            is_equal = compute_checksum(_CHECKSUM.pack(operand.checksum)) == header.payload_checksum
+            return memoryview(bytearray(_CHECKSUM.size)) if is_equal else None
         operand.checksum = None
         return operand.data.data
 
@@ -244,8 +260,7 @@ class Operation:
             self._run_stages(header.block)
 
     def _record_result(self, block: Block, span: range, checksum: int) -> None:
-        result = ResultSpan(block.output_index, block.start + span.start, len(span), checksum)
-        self.reduction.finished_spans.append(result)
+        self.reduction.finished_spans.append(block.get_result_span(span, checksum))
 
     def _get_progress(self, index: int) -> _BlockProgress:
         progress = self._progress.get(index)
@@ -254,7 +269,7 @@ class Operation:
         return progress
 
     def _get_operand(self, block: Block, hop: Hop) -> Operand:
-        return self._store.ensure_operand(_get_key(block, hop.peer, hop.span, hop.source))
+        return self._store.ensure_operand(block.get_operand_key(hop.peer, hop.span, hop.source))
 
     def _get_elements(self, progress: _BlockProgress, hop: Hop) -> Array:
         block, span = progress.block, hop.span
@@ -303,7 +318,8 @@ class Operation:
                 # Hashed now, so that the receiver detects any later change.
                 held = self._held_operands.get((hop.peer, index, hop.span.start))
                 if payload.get_checksum() == held:
-                    payload = Payload(Kind.REUSE, index, hop.span.start, memoryview(_PADDING))
+                    data = memoryview(_CHECKSUM.pack(held))
+                    payload = Payload(Kind.REUSE, index, hop.span.start, data)
                 priority = Priority.PARTIAL_SUM if progress.stage_index else Priority.INPUT
             elif not stage.is_final_sum:
                 priority = Priority.FORWARDED_RESULT
@@ -328,7 +344,7 @@ class Operation:
         if stage.is_final_sum:
             output = self._get_elements(progress, Hop(PARTIAL_SUM_SENDER, Kind.RESULT, span))
         else:
-            key = _get_key(block, PARTIAL_SUM_SENDER, span, Source.PARTIAL)
+            key = block.get_operand_key(PARTIAL_SUM_SENDER, span, Source.PARTIAL)
             output = self._store.ensure_operand(key).data.view(plan.encoding.partial_dtype)
         divisor = self.reduction.divisor if stage.is_final_sum else None
         *checksums, sum_checksum = plan.encoding.sum_and_hash(operands, output, divisor)

@@ -10,6 +10,8 @@ from typing import NamedTuple
 import numpy as np
 
 from epochfence.collective.frames import OperationKey
+from epochfence.collective.operands import OperandKey
+from epochfence.collective.plans import Source
 from epochfence.collective.topology import Plan
 from epochfence.errors import EpochfenceError
 from epochfence.state.encodings import Encoding
@@ -88,6 +90,13 @@ class Block(NamedTuple):
     number: int
     """The index of the block in the whole operation."""
 
+    def get_operand_key(self, sender: int, span: range, source: Source) -> OperandKey:
+        byte_count = len(span) * self.plan.dtypes[source].itemsize
+        return (sender, self.output_index, self.start + span.start, byte_count)
+
+    def get_result_span(self, span: range, checksum: int) -> "ResultSpan":
+        return ResultSpan(self.output_index, self.start + span.start, len(span), checksum)
+
 
 class ResultSpan(NamedTuple):
     """Final elements of an output, with the checksum that they had when they arrived."""
@@ -126,6 +135,8 @@ class Reduction:
         self.future: Future[None] = Future()
         self.released = threading.Event()
         self.finished_spans: list[ResultSpan] = []
+        self.late_results: list[tuple[ResultSpan, Array]] = []
+        """The verified bytes of the results that have arrived after an abort."""
         self.is_aborted = False
         """Stops a lane whose start is queued behind another lane's failure."""
         self._abort_lanes = abort_lanes

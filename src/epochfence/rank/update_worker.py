@@ -260,8 +260,8 @@ class UpdateWorker:
         # The rows of sparse gradients follow in a second all-reduce, which needs every contributor.
         if not gradients.sparse.slots:
             key = AttemptKey(self._epoch.job_id, self._epoch.epoch, effect.attempt, effect.step)
-            self.result_server.results = results = Results(key, outputs, spans)
-            self._repairable = (effect, results)
+            results = Results(key, outputs, spans, self._collective.late_results)
+            self.result_server.results, self._repairable = results, (effect, results)
 
         def finish_reduce() -> None:
             if (magnitude := find_outlier(means, effect.batch_count)) is None:

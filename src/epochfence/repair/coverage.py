@@ -38,6 +38,11 @@ class Coverage:
         index = bisect_right(self._bounds, start)
         return index % 2 == 1 and stop <= self._bounds[index]
 
+    def overlaps_span(self, span: Span) -> bool:
+        start, stop = self._locate_span(span)
+        index = bisect_right(self._bounds, start)
+        return index % 2 == 1 or (index < len(self._bounds) and self._bounds[index] < stop)
+
     def add_span(self, span: Span) -> None:
         start, stop = self._locate_span(span)
         first, last = bisect_left(self._bounds, start), bisect_right(self._bounds, stop)

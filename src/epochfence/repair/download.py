@@ -55,6 +55,9 @@ class _Round:
         self.idle_groups: set[int] = set()
         """Those whose spans are all claimed."""
         self.is_started = self.is_ended = False
+        self.permits_overlap = False
+        """With two levels, one source has a slice whole and another in parts. A span that is partly
+        claimed is requested only once the disjoint ones are overdue or do not suffice."""
         self.started_at = self.progressed_at = 0.0
         self.received_bytes = self.open_bytes = 0
 
@@ -78,6 +81,7 @@ class ResultDownload:
         self._lengths = [len(output) for output in results.outputs]
         self._item_bytes = [output.itemsize for output in results.outputs]
         self._held = list(results.spans)
+        self._late_results, self._late_count = results.late_results, 0
         self._condition = threading.Condition()
         self._connections: set[socket.socket] = set()
         self._received_at = time.monotonic()
@@ -135,16 +139,17 @@ class ResultDownload:
 
     def _wait_for_spans(self, current: _Round) -> None:
         """One lost packet can stop a flow for seconds, so idle sources repeat overdue requests."""
-        while self._results is not None and current.busy_groups:
-            if current.received.is_complete:
+        while self._results is not None and not current.received.is_complete:
+            if not current.busy_groups and current.permits_overlap:
                 return
-            if (seconds := current.get_overdue_time() - time.monotonic()) > 0:
+            seconds = current.get_overdue_time() - time.monotonic()
+            if current.busy_groups and seconds > 0:
                 self._condition.wait(min(seconds, SILENCE_TIMEOUT_SECONDS))
             else:
                 self._release_claims(current)
 
     def _release_claims(self, current: _Round) -> None:
-        current.claimed = Coverage(self._lengths, self._held)
+        current.claimed, current.permits_overlap = Coverage(self._lengths, self._held), True
         current.busy_groups |= current.idle_groups
         current.idle_groups.clear()
         current.progressed_at = time.monotonic()
@@ -220,10 +225,15 @@ class ResultDownload:
         """Return the spans of the next request by their indexes, or none if all are claimed."""
         request, byte_count = {}, 0
         with self._condition:
+            for span, data in self._late_results[self._late_count :]:
+                self._late_count += 1
+                self._store_span(current, span, data)
             is_running = not current.is_ended and self._results is not None
+            claimed = current.claimed
+            is_claimed = claimed.has_span if current.permits_overlap else claimed.overlaps_span
             while is_running and remaining and byte_count < min_bytes:
                 index, span = remaining.popleft()
-                if not current.claimed.has_span(span):
+                if not is_claimed(span):
                     current.claimed.add_span(span)
                     request[index] = span
                     byte_count += self._count_bytes(span)
@@ -251,6 +261,13 @@ class ResultDownload:
                 buffer = buffer if len(buffer) >= byte_count else np.empty(byte_count, np.uint8)
                 self._receive_span(connection, current, span, buffer[:byte_count])
 
+    def _store_span(self, current: _Round, span: Span, data: Array) -> None:
+        if self._results is not None and not current.received.has_span(span):
+            self._results.get_bytes(span)[:] = data
+            self._held.append(span)
+            current.received.add_span(span)
+            current.claimed.add_span(span)
+
     def _receive_span(
         self, connection: socket.socket, current: _Round, span: Span, data: Array
     ) -> None:
@@ -262,10 +279,7 @@ class ResultDownload:
         if xxh3_64_intdigest(data.data) != span[3]:
             raise ProtocolError(f"a result of {len(data)} bytes has an incorrect checksum")
         with self._condition:
-            if self._results is not None and not current.received.has_span(span):
-                self._results.get_bytes(span)[:] = data
-                self._held.append(span)
-                current.received.add_span(span)
+            self._store_span(current, span, data)
             current.received_bytes += len(data)
             current.open_bytes -= len(data)
             current.progressed_at = self._received_at

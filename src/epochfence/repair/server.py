@@ -55,6 +55,8 @@ class Results:
     outputs: Sequence[Array]
     spans: Sequence[Span]
     """The finished parts of `outputs`. The sequence grows while the all-reduce runs."""
+    late_results: Sequence[tuple[Span, Array]] = ()
+    """Verified parts that have arrived after its abort, with their bytes. It grows too."""
 
     def get_bytes(self, span: Span) -> Array:
         segment, start, count, _ = span
