@@ -165,7 +165,7 @@ def test_launchers_meet_through_an_aggregator_and_without_it(job):
 def test_only_a_group_that_is_silent_behind_an_aggregator_at_two_reviews_is_recalled(monkeypatch):
     recalled = []
 
-    async def record_recall(address, credentials):
+    async def record_recall(address, credentials, timeout):
         recalled.append(address.port)
 
     async def review_sessions():

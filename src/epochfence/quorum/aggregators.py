@@ -11,7 +11,13 @@ from collections.abc import Callable, Coroutine, Mapping
 from typing import Any
 
 from epochfence.aggregator.moves import MAX_MOVE_SECONDS, Move, MoveBackoff
-from epochfence.aggregator.uplink import ChildLink, Tunnel, Uplink, recall_child
+from epochfence.aggregator.uplink import (
+    RECALL_TIMEOUT_SECONDS,
+    ChildLink,
+    Tunnel,
+    Uplink,
+    recall_child,
+)
 from epochfence.protocol.discovery import MoveSession
 from epochfence.protocol.records import Address
 from epochfence.protocol.service_messages import Hello
@@ -38,7 +44,7 @@ class ServiceAggregators:
         """`attach_tunnel` replaces an entry of the server's `connections`."""
         self._credentials, self._connections = credentials, connections
         self._attach_tunnel = attach_tunnel
-        self.uplinks: set[Uplink[Any]] = set()
+        self.uplinks: list[Uplink[Any]] = []
         self._addresses: dict[int, tuple[Uplink[Any], Address]] = {}
         """By group, the aggregator of its launchers, and of its leader unless that is the host."""
         self._movable: set[int] = set()
@@ -57,6 +63,12 @@ class ServiceAggregators:
         self.tasks.add(task := asyncio.create_task(coroutine))
         task.add_done_callback(self.tasks.discard)
 
+    async def _wait_seconds(self, seconds: float) -> None:
+        await asyncio.sleep(seconds)
+
+    async def _recall_leader(self, address: Address, timeout: float) -> bool:
+        return await recall_child(address, self._credentials, timeout)
+
     @property
     def is_used(self) -> bool:
         return bool(self.uplinks or self._tunneled)
@@ -67,13 +79,13 @@ class ServiceAggregators:
     def update_uplink(self, uplink: Uplink[Any], state: JobState | None) -> None:
         """Call this when the registration of `uplink` has changed."""
         if (registration := uplink.registration) is None:
-            self.uplinks.discard(uplink)
+            self.uplinks = [each for each in self.uplinks if each is not uplink]
             self._addresses = {g: e for g, e in self._addresses.items() if e[0] is not uplink}
             return
         host = registration.first_child - 1
         is_known = state is not None and 0 <= host < len(state.groups)
         if state and is_known and (hello := state.groups[host].session.hello):
-            self.uplinks.add(uplink)
+            self.uplinks.append(uplink)
             groups = range(host, min(registration.children.stop, len(state.groups)))
             self._addresses |= dict.fromkeys(groups, (uplink, registration.address))
             self._movable.difference_update(groups)
@@ -84,13 +96,13 @@ class ServiceAggregators:
     async def _admit_uplink(self, uplink: Uplink[Any], host: Hello, children: range) -> None:
         """Without recalls, the silence of an aggregator would remove its groups."""
         for attempt_count in itertools.count(1):
-            if uplink.registration is None or await recall_child(
-                host.address, self._credentials, HANDSHAKE_TIMEOUT_SECONDS
+            if uplink.registration is None or await self._recall_leader(
+                host.address, HANDSHAKE_TIMEOUT_SECONDS
             ):
                 break
             if attempt_count == UNREACHABLE_ATTEMPT_COUNT:
                 logger.warning("not using the aggregator of unreachable leader %s", host.address)
-            await asyncio.sleep(min(attempt_count, MAX_MOVE_SECONDS))
+            await self._wait_seconds(min(attempt_count, MAX_MOVE_SECONDS))
         if uplink.registration:
             self._movable.update(children)
 
@@ -165,8 +177,8 @@ class ServiceAggregators:
 
     async def _recall_group(self, group: Group) -> None:
         if hello := group.session.hello:
-            await recall_child(hello.address, self._credentials)
-        await asyncio.sleep(RECALL_SILENCE_SECONDS)
+            await self._recall_leader(hello.address, RECALL_TIMEOUT_SECONDS)
+        await self._wait_seconds(RECALL_SILENCE_SECONDS)
         self._recalled.discard(group.id)
         if group.session.connection is None and not group.is_member:
             self._tunneled.discard(group.id)

@@ -74,6 +74,8 @@ class FaultInjector:
             self._faults.append(self._copy_intact_disks)
         if job.has_aggregators:
             self._faults += [self._fail_aggregator] * len(self._faults)
+        if job.has_service_aggregators:
+            self._faults += [self._fail_service_aggregator] * len(self._faults)
         if job.has_store:
             self._faults += [self._fail_store, self._stop_job]
         self._weights = [self._random.random() for _ in self._faults]
@@ -95,6 +97,24 @@ class FaultInjector:
                 aggregator.pause(seconds)
             else:
                 aggregator.kill()
+
+    def _fail_service_aggregator(self) -> None:
+        if not (live := [each for each in self._job.service_aggregators.values() if each.is_alive]):
+            return
+        aggregator = self._random.choice(live)
+        kind = self._random.choice(("kill", "pause", "partition"))
+        self._world.log_event("AGGREGATOR FAULT", (aggregator.name, kind))
+        if kind == "kill":
+            aggregator.kill(is_silent=self._random.random() < 0.3)
+        elif kind == "pause":
+            aggregator.is_paused = True
+            self._schedule_undo(aggregator.resume)
+        else:
+            hosts = self._get_hosts()
+            others = self._random.sample(hosts, self._random.randint(1, len(hosts)))
+            aggregator.host = aggregator.name  # Its leader keeps its links.
+            pairs = {(aggregator.host, other) for other in others}
+            self._block_pairs(pairs if self._random.random() < 0.5 else {p[::-1] for p in pairs})
 
     def _fail_store(self) -> None:
         store = self._job.store

@@ -14,6 +14,7 @@ from epochfence.testing.simulator.operations import Operations
 from epochfence.testing.simulator.operator import Operator
 from epochfence.testing.simulator.peers import StripeServer
 from epochfence.testing.simulator.service import ServiceProcess, get_service_address
+from epochfence.testing.simulator.service_aggregator import ServiceAggregatorProcess
 from epochfence.testing.simulator.stage_checks import StageChecks
 from epochfence.testing.simulator.store import STORE_URL, SimulatedStore
 from epochfence.testing.simulator.world import World
@@ -25,6 +26,8 @@ AUDITED_SEEDS = range(4 * 10**10, 41 * 10**9)
 """Their jobs have a fixed global batch, and most are reproducible or audited."""
 AGGREGATOR_SEEDS = range(42 * 10**9, 43 * 10**9)
 """Their groups are larger, and have an aggregator that crashes and pauses."""
+SERVICE_AGGREGATOR_SEEDS = range(43 * 10**9, 44 * 10**9)
+"""Their leaders reach the service through aggregators that crash, pause and are partitioned."""
 MANY_GROUP_SEEDS = range(47 * 10**9, 48 * 10**9)
 """Their jobs have 8 to 15 groups and large updates, which covers every row of the erasure code."""
 FIRST_STORE_SEED = 5 * 10**10
@@ -41,6 +44,8 @@ class Job:
     def __init__(self, world: World) -> None:
         self.world, random = world, world.random
         group_counts = (1, 2, 3, 3, 3, 4, 4, 5, 5, 6, 7)
+        if world.seed in SERVICE_AGGREGATOR_SEEDS:
+            group_counts = (3, 4, 5, 6, 7)
         if has_many_groups := world.seed in MANY_GROUP_SEEDS:
             group_counts = (8, 8, 8, 8, 9, 10, 11, 12, 13, 14, 15)
         group_count, self.max_group_count = random.choice(group_counts), max(group_counts)
@@ -79,6 +84,9 @@ class Job:
         self.group_size = random.choice((1, 1, 1, 2, 2, 3))
         self.has_aggregators = world.seed in AGGREGATOR_SEEDS
         self.group_size += 3 * self.has_aggregators
+        self.has_service_aggregators = world.seed in SERVICE_AGGREGATOR_SEEDS
+        self.service_aggregators: dict[Address, ServiceAggregatorProcess] = {}
+        self.session_move_count = 0
         self.compute_seconds = random.choice((0.03, 0.1, 0.1, 0.3, 1.2))
         self.slowdowns: dict[int, float] = {}
         """By group, a factor of its computations' duration."""

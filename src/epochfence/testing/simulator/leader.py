@@ -1,11 +1,14 @@
 """The simulated shell of a group leader."""
 
 import itertools
+import math
 from collections import deque
 from functools import partial
 from typing import TYPE_CHECKING
 
+from epochfence.aggregator.process import RESTART_SECONDS
 from epochfence.group.context import CloseSession, Persist, SendToRanks, SendToService
+from epochfence.group.leader import STALL_MEMORY_SECONDS, STALL_SECONDS
 from epochfence.group.links import RECONNECT_TIMEOUT_SECONDS
 from epochfence.group.machine import GroupMachine
 from epochfence.group.session import LeaderIdentity
@@ -14,6 +17,11 @@ from epochfence.protocol.rank_messages import Join, RankCommand, RankReply
 from epochfence.protocol.records import HardState, ProgressRecord
 from epochfence.protocol.service_messages import Acknowledge, FromService, Refusal
 from epochfence.testing.simulator.aggregator import SimulatedAggregator
+from epochfence.testing.simulator.service_aggregator import (
+    FAN_OUT,
+    ServiceAggregatorProcess,
+    SessionLink,
+)
 from epochfence.testing.simulator.world import Endpoint, connect_processes
 
 if TYPE_CHECKING:
@@ -39,7 +47,7 @@ class LeaderShell:
         )
         disk = member.disk
         self.machine = GroupMachine(identity, disk.membership, disk.progress, self._world.now)
-        self._sessions: dict[int, tuple[Endpoint, int]] = {}
+        self._sessions: dict[int, tuple[SessionLink, int]] = {}
         self._session_ids = itertools.count()
         self._next_dial_at = [0.0] * len(self._job.services)
         self._ranks: dict[int, Endpoint] = {}
@@ -47,6 +55,9 @@ class LeaderShell:
         if self._job.has_aggregators:
             self.aggregator = SimulatedAggregator(member, self._ranks, self._handle_replies)
         self._writes: deque[HardState | ProgressRecord] = deque()
+        self.service_aggregator: ServiceAggregatorProcess | None = None
+        self._restart_at = self._advanced_at = self._world.now
+        self._stalled_at = -math.inf
 
     def advance(self) -> None:
         machine, now = self.machine, self._world.now
@@ -61,7 +72,28 @@ class LeaderShell:
             )
             if not (is_served or machine.is_released) and now >= self._next_dial_at[index]:
                 self._dial_service(index)
+        if now - self._advanced_at > STALL_SECONDS:
+            self._stalled_at = now
+        self._advanced_at = now
+        if self._job.has_service_aggregators and current and self._member.group % FAN_OUT == 0:
+            self._maintain_aggregator(current[1])
         self._execute_effects()
+
+    def _maintain_aggregator(self, service_index: int) -> None:
+        aggregator, group, now = self.service_aggregator, self._member.group, self._world.now
+        if aggregator and aggregator.is_alive:
+            aggregator.run_action(partial(aggregator.set_service, service_index))
+        elif self.machine.context.membership.epoch and now >= self._restart_at:
+            self._restart_at, children = now + RESTART_SECONDS, range(group + 1, group + FAN_OUT)
+            self.service_aggregator = ServiceAggregatorProcess(self._job, self._member, children)
+
+    def leave_aggregator(self) -> None:
+        now = self._world.now
+        if now - self._advanced_at > STALL_SECONDS or now - self._stalled_at < STALL_MEMORY_SECONDS:
+            return
+        for link, _ in self._sessions.values():
+            if link.is_aggregated:
+                link.close()
 
     def _dial_service(self, index: int) -> None:
         service, world = self._job.services[index], self._world
@@ -71,7 +103,6 @@ class LeaderShell:
             return
         endpoint, session = endpoints[0], next(self._session_ids)
         service.accept_connection(endpoints[1])
-        self._sessions[session] = (endpoint, index)
         self._next_dial_at[index] = world.now + WELCOME_TIMEOUT_SECONDS
         is_answered = False
 
@@ -92,7 +123,8 @@ class LeaderShell:
             del self._sessions[session]
             self.machine.handle_session_closed(session, world.now)
 
-        endpoint.on_message, endpoint.on_close = handle_message, handle_close
+        link = SessionLink(self._job, endpoint, handle_message, handle_close)
+        self._sessions[session] = (link, index)
         endpoint.send_message(self.machine.service.create_hello())
 
     def accept_rank(self, endpoint: Endpoint) -> None:

@@ -3,20 +3,23 @@
 import itertools
 import math
 from functools import partial
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
-from epochfence.protocol.discovery import GetServiceInfo, ServiceInfo
+from epochfence.aggregator.uplink import Tunnel, Uplink
+from epochfence.protocol.discovery import GetServiceInfo, MoveSession, ServiceInfo
 from epochfence.protocol.pool import AssignMachine, MachineReport
 from epochfence.protocol.records import Address, CommitRecord, LogRecord
 from epochfence.protocol.service_messages import (
     AbortTransfers,
     Heartbeat,
+    Hello,
     Ping,
     Refusal,
     ToService,
     WriteCheckpoint,
 )
 from epochfence.protocol.stripe_sources import OfferStripes
+from epochfence.quorum.aggregators import REVIEW_SECONDS
 from epochfence.quorum.effects import (
     AccessIndex,
     Append,
@@ -29,6 +32,10 @@ from epochfence.quorum.effects import (
     Send,
 )
 from epochfence.quorum.service import ServiceMachine, StandbySettings
+from epochfence.testing.simulator.service_aggregator import (
+    SimulatedServiceAggregators,
+    SimulatedUplink,
+)
 from epochfence.testing.simulator.world import Endpoint, Process, connect_processes
 
 if TYPE_CHECKING:
@@ -54,27 +61,65 @@ class ServiceProcess(Process):
         job.invariants.batch_counts.add(options.batch_counts)
         self.machine = ServiceMachine(options, self._log, service_id, job.world.now, standby)
         self._queried: set[Address] = set()
-        self._connections: dict[int, Endpoint] = {}
+        self._connections: dict[int, Endpoint | Tunnel[Any]] = {}
+        self._aggregators = SimulatedServiceAggregators(
+            job, self, self._connections, self._attach_link
+        )
+        if job.has_service_aggregators:
+            self._review_aggregators()
         self._connection_ids = itertools.count()
         self._timer_at = math.inf
         self._execute_effects()
 
     def accept_connection(self, endpoint: Endpoint) -> None:
-        connection = next(self._connection_ids)
-        self._connections[connection] = endpoint
+        self._attach_link(next(self._connection_ids), endpoint)
 
-        def handle_message(message: ToService) -> None:
+    def _attach_link(self, connection: int, link: Any) -> None:
+        """`link` is an Endpoint or a Tunnel."""
+        self._connections[connection] = link
+        sender = link.peer.process.name if isinstance(link, Endpoint) else f"tunnel {connection}"
+
+        def handle_message(message: ToService | MoveSession) -> None:
             if not isinstance(message, Heartbeat | GetServiceInfo | OfferStripes | MachineReport):
-                self.world.log_event(f"{self.name} <- {endpoint.peer.process.name}", message)
+                self.world.log_event(f"{self.name} <- {sender}", message)
+            if isinstance(message, MoveSession):
+                self._aggregators.handle_move(link, message)
+                return
+            if isinstance(message, Hello) and self.machine.state:
+                self._aggregators.record_hello(message)
             self.machine.handle_message(connection, message, self.world.now)
             self._execute_effects()
 
         def handle_close() -> None:
+            if self._connections.get(connection) is not link:  # Its session has moved.
+                return
             del self._connections[connection]
+            self._aggregators.forget_connection(connection)
             self.machine.handle_disconnect(connection, self.world.now)
             self._execute_effects()
 
-        endpoint.on_message, endpoint.on_close = handle_message, handle_close
+        link.on_message, link.on_close = handle_message, handle_close
+
+    def accept_aggregator(self, endpoint: Endpoint) -> None:
+        def accept_tunnel(tunnel: Tunnel[Any]) -> None:
+            tunnel.on_message = partial(self._aggregators.handle_move, tunnel)
+            tunnel.on_close = lambda: None
+
+        def update_uplink(uplink: Uplink[Any]) -> None:
+            self._aggregators.update_uplink(uplink, self.machine.state)
+
+        uplink = SimulatedUplink(MoveSession, accept_tunnel, update_uplink, lambda: None)
+        uplink.attach_endpoint(endpoint)
+
+    def _review_aggregators(self) -> None:
+        self.schedule_action(REVIEW_SECONDS, self._review_aggregators)
+        if self._aggregators.is_used:
+            self._aggregators.review_sessions(self.machine.state, self.world.now)
+
+    def _close_link(self, link: Endpoint | Tunnel[Any]) -> None:
+        if isinstance(link, Tunnel) and link.is_open:
+            self.schedule_action(0.0, link.on_close)
+        link.close()
 
     def _advance(self, timer_at: float) -> None:
         if timer_at == self._timer_at:
@@ -112,7 +157,7 @@ class ServiceProcess(Process):
                         if connection in self._connections:
                             self._connections[connection].send_message(effect.message)
                 case Close() if effect.connection in self._connections:
-                    self._connections[effect.connection].close()
+                    self._close_link(self._connections[effect.connection])
                 case AccessIndex():
                     self._job.store.access_index(self, effect, self._handle_index_result)
                 case DeleteUploads():
