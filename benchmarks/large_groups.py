@@ -24,24 +24,38 @@ import msgspec
 import uvloop
 from real_jobs import get_cpu_seconds
 
-from epochfence.aggregator.frames import ChildMessages, Registration
+from epochfence.aggregator.frames import ChildMessages, Delivery, MessageRun, Registration
 from epochfence.group.machine import HEARTBEAT_SECONDS
 from epochfence.member.settings import load_settings
+from epochfence.protocol.columns import encode_columns
 from epochfence.protocol.member_settings import DEFAULT_AGGREGATOR_FAN_OUT as FAN_OUT
-from epochfence.protocol.own_checksums import expand_own_checksums
-from epochfence.protocol.rank_messages import RankCommand
+from epochfence.protocol.own_checksums import expand_own_checksums, select_own_checksums
+from epochfence.protocol.rank_messages import (
+    Applied,
+    Computed,
+    RankCommand,
+    RankHeartbeat,
+    Reduced,
+)
 from epochfence.protocol.records import Address
 from epochfence.rank.client import MemberClient
 from epochfence.testing.cluster import Cluster, has_epoch_saved_step
 from epochfence.testing.lightweight import Behavior, LightweightMember
 from epochfence.transport.connection import Connection
+from epochfence.transport.framing import encode_payload
 from epochfence.transport.handshake import Channel
 from epochfence.transport.sockets import connect_async
 
 LEADER_PORT, FIRST_RANK_PORT = 10_000, 10_100
 RANKS_PER_PROCESS = 512
 TIMEOUT_SECONDS = 180
-decode_command = msgspec.msgpack.Decoder(RankCommand).decode
+VARYING_FIELDS = {
+    Applied: ("checksum", "update_checksum", "update_bytes", "sync_seconds", "apply_seconds"),
+    Computed: ("compute_seconds", "gradient_layout", "group_wait_seconds"),
+    RankHeartbeat: ("is_blocked", "command_count"),
+    Reduced: ("summand", "send_seconds"),
+}
+"""These differ between the ranks of a real job, so a stand-in sends one value per rank."""
 
 
 class StandInClient(MemberClient):
@@ -59,29 +73,38 @@ class StandInClient(MemberClient):
                 break
             except OSError:
                 await asyncio.sleep(HEARTBEAT_SECONDS)
-        frame_type = list[tuple[list[int], list[msgspec.Raw]]]
+        frame_type = list[Delivery[RankCommand]]
         self._uplink = Connection(frame_type, self._handle_deliveries, lambda: None)
         await self._uplink.attach_socket(socket)
         join = self._create_join()
         joins = [msgspec.structs.replace(join, rank=rank) for rank in block]
         registration = Registration(self.address, block.start, len(block))
-        self._uplink.send_message(ChildMessages(self._tunnel_ids, joins, registration))
+        run = MessageRun(self._tunnel_ids, joins[0], encode_columns(joins))
+        self._uplink.send_message(ChildMessages([run], registration))
         # An aggregator sends the heartbeats of one interval in two or three frames.
         for ids in itertools.cycle((self._tunnel_ids[::2], self._tunnel_ids[1::2])):
             await asyncio.sleep(HEARTBEAT_SECONDS / 2)
             self.send_reply(executor.create_heartbeat(), ids)
 
     def _handle_deliveries(self, deliveries):
-        for tunnel_ids, payloads in deliveries:
-            for command in map(decode_command, payloads) if 0 in tunnel_ids else ():
+        for delivery in deliveries:
+            for command in delivery.messages if delivery.tunnel_ids[0] == 0 else ():
+                if delivery.checksum_indexes:
+                    command = select_own_checksums(command, delivery.checksum_indexes[0])
                 self._leader_link.record_command(command, self._settings.quorum[0])
                 self._handle_command(expand_own_checksums(command, self._settings.rank))
 
     def send_reply(self, reply, tunnel_ids=None):
         if self._uplink and self._uplink.is_open:
-            payload = msgspec.Raw(msgspec.msgpack.encode(self._leader_link.record_reply(reply)))
-            tunnel_ids = tunnel_ids or self._tunnel_ids
-            self._uplink.send_message(ChildMessages(tunnel_ids, [payload] * len(tunnel_ids)))
+            reply, tunnel_ids = (
+                self._leader_link.record_reply(reply),
+                tunnel_ids or self._tunnel_ids,
+            )
+            columns = {
+                name: msgspec.Raw(encode_payload([getattr(reply, name)] * len(tunnel_ids)))
+                for name in VARYING_FIELDS.get(type(reply), ())
+            }
+            self._uplink.send_message(ChildMessages([MessageRun(tunnel_ids, reply, columns)]))
 
 
 async def run_stand_ins(leader, compute_seconds):

@@ -1,9 +1,11 @@
 """Orders the messages of one frame into runs of one type, which the parent handles at once."""
 
-from itertools import chain
 from typing import Any
 
-from epochfence.aggregator.frames import ChildMessages
+from msgspec import Struct
+
+from epochfence.aggregator.frames import ChildMessages, MessageRun
+from epochfence.protocol.columns import encode_columns
 
 
 class MessageBatch:
@@ -11,7 +13,7 @@ class MessageBatch:
 
     def __init__(self) -> None:
         self.message_count = 0
-        self._runs: list[tuple[type, list[int], list[object]]] = []
+        self._runs: list[tuple[type, list[int], list[Any]]] = []
         self._last_run_indexes: dict[int, int] = {}
 
     def add_message(self, tunnel_id: int, message: object, *, is_first: bool = False) -> None:
@@ -27,5 +29,10 @@ class MessageBatch:
         self.message_count += 1
 
     def create_frame(self) -> ChildMessages[Any]:
-        tunnel_ids = chain.from_iterable(run[1] for run in self._runs)
-        return ChildMessages([*tunnel_ids], [*chain.from_iterable(run[2] for run in self._runs)])
+        runs: list[MessageRun[Any]] = []
+        for message_type, tunnel_ids, messages in self._runs:
+            if len(messages) > 1 and issubclass(message_type, Struct):
+                runs.append(MessageRun(tunnel_ids, messages[0], encode_columns(messages)))
+            else:
+                runs += map(MessageRun, ([tunnel_id] for tunnel_id in tunnel_ids), messages)
+        return ChildMessages(runs)

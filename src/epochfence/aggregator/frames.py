@@ -4,7 +4,9 @@ A tunnel stands for one connection of a child. The aggregator keeps each tunnel'
 stores nor answers a message, so its loss equals the loss of those connections.
 """
 
-from typing import Any, Generic
+from typing import Generic
+
+from msgspec import Raw
 
 from epochfence.protocol.records import Address, Record
 from epochfence.transport.framing import MessageT
@@ -21,20 +23,33 @@ class Registration(Record, frozen=True, array_like=True):
         return range(self.first_child, self.first_child + self.child_count)
 
 
-class ChildMessages(Record, Generic[MessageT], frozen=True, array_like=True):
-    """The aggregator's frame. Entry i of `messages` has arrived in tunnel `tunnel_ids[i]`."""
+class MessageRun(Record, Generic[MessageT], frozen=True, array_like=True):
+    """It has one message of the same type from each entry of `tunnel_ids`."""
 
     tunnel_ids: list[int]
-    messages: list[MessageT | None]
-    """None says that the child's connection has closed."""
+    first: MessageT | None
+    """None says that the children's connections have closed."""
+    columns: dict[str, Raw] = {}  # noqa: RUF012
+    """These are the fields in which the messages differ; see `protocol.columns`."""
+
+    def __post_init__(self) -> None:
+        if not self.tunnel_ids:
+            raise ValueError("tunnel_ids is empty")
+
+
+class ChildMessages(Record, Generic[MessageT], frozen=True, array_like=True):
+    """The aggregator's frame."""
+
+    runs: list[MessageRun[MessageT]]
     registration: Registration | None = None
     """Only the first frame has it."""
 
-    def __post_init__(self) -> None:
-        if len(self.tunnel_ids) != len(self.messages):
-            raise ValueError("tunnel_ids and messages differ in length")
 
+class Delivery(Record, Generic[MessageT], frozen=True, array_like=True):
+    """The parent's frame is a list of these."""
 
-Delivery = tuple[list[int], list[Any]]
-"""The parent's frame is a list of these. Each of the tunnels gets all the messages, or is closed if
-there are none."""
+    tunnel_ids: list[int]
+    messages: list[MessageT]
+    """Each of the tunnels gets them all, or is closed if there are none."""
+    checksum_indexes: list[int] | None = None
+    """The messages are commands, and each tunnel gets only the checksums at its entry."""

@@ -11,12 +11,13 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
-from msgspec import Raw
+from msgspec import Raw, msgpack
 
 from epochfence.aggregator.batch import MessageBatch
-from epochfence.aggregator.frames import ChildMessages, Registration
+from epochfence.aggregator.frames import ChildMessages, Delivery, Registration
 from epochfence.errors import RefusedError
-from epochfence.protocol.rank_messages import RankHeartbeat, RankReply
+from epochfence.protocol.own_checksums import select_own_checksums
+from epochfence.protocol.rank_messages import RankCommand, RankHeartbeat, RankReply
 from epochfence.protocol.records import Address
 from epochfence.protocol.service_messages import Heartbeat
 from epochfence.transport.connection import Connection
@@ -31,7 +32,8 @@ MESSAGE_DELAY_SECONDS = 0.005
 HEARTBEAT_DELAY_SECONDS = 0.04
 RECONNECT_SECONDS = 0.5
 MAX_BATCH_MESSAGE_COUNT = 256
-_ParentFrame = list[tuple[list[int], list[Raw]]]
+_ParentFrame = list[Delivery[Raw]]
+_decode_command = msgpack.Decoder(RankCommand).decode
 
 
 @dataclass(frozen=True)
@@ -91,7 +93,7 @@ class Aggregator:
         )
         await parent.attach_socket(self._protocol.configure_socket(connected))
         self._parent = parent
-        parent.send_message(ChildMessages([], [], self._registration))
+        parent.send_message(ChildMessages([], self._registration))
         await self._parent_changed.wait()
         self._parent = None
         parent.close()
@@ -153,7 +155,8 @@ class Aggregator:
     def _deliver_messages(self, deliveries: _ParentFrame) -> None:
         """Each child gets its messages of this frame in one write."""
         written: set[Connection[Any]] = set()
-        for tunnel_ids, messages in deliveries:
+        for delivery in deliveries:
+            tunnel_ids, messages = delivery.tunnel_ids, delivery.messages
             if not messages:
                 for tunnel_id in self._children.keys() & tunnel_ids:
                     self._children.pop(tunnel_id).close()
@@ -162,6 +165,12 @@ class Aggregator:
             for child in children:
                 child.coalesce_frames()
             written.update(children)
-            Connection.broadcast_messages(children, messages)
+            if delivery.checksum_indexes is None:
+                Connection.broadcast_messages(children, messages)
+                continue
+            for command in map(_decode_command, messages):
+                for tunnel_id, index in zip(tunnel_ids, delivery.checksum_indexes, strict=True):
+                    if receiver := self._children.get(tunnel_id):
+                        receiver.send_message(select_own_checksums(command, index))
         for child in written:
             child.flush_frames()

@@ -4,13 +4,13 @@ import asyncio
 import socket
 from collections import defaultdict
 from collections.abc import Callable, Iterable
-from types import NoneType
 from typing import Any, Generic
 
 from msgspec import Raw
 
 from epochfence.aggregator.frames import ChildMessages, Delivery, Registration
 from epochfence.errors import RefusedError
+from epochfence.protocol.columns import MessageColumns, decode_columns
 from epochfence.protocol.records import Address
 from epochfence.transport.connection import Connection
 from epochfence.transport.credentials import Token
@@ -61,15 +61,15 @@ class Uplink(Generic[MessageT]):
         on_tunnel: Callable[[Tunnel[MessageT]], None],
         on_change: Callable[["Uplink[MessageT]"], None],
         on_read_end: Callable[[], None],
-        on_messages: Callable[[list[int], list[MessageT]], None] | None = None,
+        on_columns: Callable[[list[int], MessageColumns[MessageT]], None] | None = None,
     ) -> None:
         """`on_tunnel` sets a new tunnel's callbacks. `on_change` follows `registration`.
 
-        `on_messages` gets each frame that has only tunnels in `senders`, instead of `on_message`.
+        `on_columns` gets each run that has only tunnels in `senders`, instead of `on_message`.
         """
-        self._on_messages = on_messages
+        self._on_columns = on_columns
         self.senders: dict[int, int] = {}
-        """The owner's number for each open tunnel whose child it has admitted."""
+        """The owner's positive number for each open tunnel whose child it has admitted."""
         self._on_tunnel, self._on_change = on_tunnel, on_change
         frame_type: Any = ChildMessages[message_type]
         self._connection: Connection[ChildMessages[MessageT]] = Connection(
@@ -79,7 +79,7 @@ class Uplink(Generic[MessageT]):
         """It is None before the first frame, and after the connection has closed."""
         self.tunnels: dict[int, Tunnel[MessageT]] = {}
         self._last_tunnel_id = -1
-        self._deliveries: list[Delivery] = []
+        self._deliveries: list[Delivery[Any]] = []
 
     async def attach_client(self, accepted: socket.socket) -> None:
         await self._connection.attach_client(accepted)
@@ -88,13 +88,18 @@ class Uplink(Generic[MessageT]):
         if frame.registration:
             self.registration = frame.registration
             self._on_change(self)
-        senders: list[Any] = list(map(self.senders.get, frame.tunnel_ids))
-        messages: list[Any] = frame.messages
-        if self._on_messages and None not in senders and NoneType not in map(type, messages):
-            self._on_messages(senders, messages)
-            return
+        for run in frame.runs:
+            columns: Any = decode_columns(run.first, len(run.tunnel_ids), run.columns)
+            if self._on_columns and run.first is not None:
+                senders: list[Any] = list(map(self.senders.get, run.tunnel_ids))
+                if all(senders):
+                    self._on_columns(senders, columns)
+                    continue
+            self._dispatch_run(run.tunnel_ids, columns.list_messages())
+
+    def _dispatch_run(self, tunnel_ids: list[int], messages: list[MessageT | None]) -> None:
         tunnels = self.tunnels
-        for tunnel_id, message in zip(frame.tunnel_ids, frame.messages, strict=False):
+        for tunnel_id, message in zip(tunnel_ids, messages, strict=True):
             if (tunnel := tunnels.get(tunnel_id)) is None:
                 if tunnel_id <= self._last_tunnel_id:  # This side has closed it.
                     continue
@@ -113,8 +118,10 @@ class Uplink(Generic[MessageT]):
         while self.tunnels:
             self.tunnels.popitem()[1].on_close()
 
-    def queue_messages(self, tunnel_ids: list[int], messages: list[Any]) -> None:
-        self._deliveries.append((tunnel_ids, messages))
+    def queue_messages(
+        self, tunnel_ids: list[int], messages: list[Any], checksum_indexes: list[int] | None = None
+    ) -> None:
+        self._deliveries.append(Delivery(tunnel_ids, messages, checksum_indexes))
         if len(self._deliveries) >= MAX_FRAME_DELIVERY_COUNT:
             self.flush_messages()
 

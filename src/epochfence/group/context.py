@@ -1,10 +1,13 @@
 """State and outputs that the parts of the group leader's state machine share."""
 
 from collections import deque
+from collections.abc import Iterator
 from dataclasses import dataclass, field
+from itertools import chain
 from operator import attrgetter
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
+from epochfence.protocol.columns import MessageColumns
 from epochfence.protocol.rank_messages import Computed, Finish, RankCommand, RankReply
 from epochfence.protocol.records import (
     NO_STEP,
@@ -17,7 +20,6 @@ from epochfence.protocol.records import (
 from epochfence.protocol.service_messages import Stop, ToService
 
 ReplyT = TypeVar("ReplyT", bound=RankReply)
-_get_request_id = attrgetter("request_id")
 
 
 class SendToService(Record, frozen=True):
@@ -49,30 +51,58 @@ class Gather(Generic[ReplyT]):
 
     request_id: int
     rank_count: int
-    replies: dict[int, ReplyT] = field(default_factory=dict)
+    senders: set[int] = field(default_factory=set)
+    _replies: dict[int, ReplyT] = field(default_factory=dict)
+    """These have arrived one by one, and the others are in `_runs`."""
+    _runs: list[tuple[list[int], MessageColumns[ReplyT]]] = field(default_factory=list)
+    _order: list[int] = field(default_factory=list)
+    """Once it is complete, this caches the index of each rank in `iter_values`."""
 
     @property
     def is_complete(self) -> bool:
-        return len(self.replies) == self.rank_count
+        return len(self.senders) == self.rank_count
 
     def add_reply(self, rank: int, request_id: int | None, reply: ReplyT) -> bool:
         """Record a reply unless it is stale or repeated. Return whether it was the last one."""
-        if request_id != self.request_id or rank in self.replies:
+        if request_id != self.request_id or rank in self.senders:
             return False
-        self.replies[rank] = reply
-        return len(self.replies) == self.rank_count
+        self.senders.add(rank)
+        self._replies[rank] = reply
+        return len(self.senders) == self.rank_count
 
-    def add_early_replies(self, ranks: list[int], replies: list[ReplyT]) -> bool:
+    def add_early_replies(self, ranks: list[int], replies: MessageColumns[Any]) -> bool:
         """Record all of `replies` and return True, unless one is stale, repeated or the last."""
-        added = dict(zip(ranks, replies, strict=True))
-        is_early = len(ranks) == len(added) < self.rank_count - len(self.replies)
-        is_current = set(map(_get_request_id, replies)) == {self.request_id}
-        if is_added := is_early and is_current and self.replies.keys().isdisjoint(ranks):
-            self.replies.update(added)
+        added = set(ranks)
+        is_early = len(ranks) == len(added) < self.rank_count - len(self.senders)
+        is_current = replies.first.request_id == self.request_id
+        is_uniform = "request_id" not in replies.varying
+        if is_added := is_early and is_current and is_uniform and self.senders.isdisjoint(added):
+            self.senders |= added
+            self._runs.append((ranks, replies))
         return is_added
 
+    def iter_values(self, name: str) -> Iterator[Any]:
+        """Return field `name` of the replies so far, in no particular order."""
+        values = map(attrgetter(name), self._replies.values())
+        if not self._runs:
+            return values
+        return chain(values, *(columns.iter_values(name) for _, columns in self._runs))
+
+    def _sort_by_rank(self, values: list[Any]) -> list[Any]:
+        if not self._order:
+            assert self.is_complete
+            ranks = [*self._replies, *chain.from_iterable(ranks for ranks, _ in self._runs)]
+            self._order = sorted(range(self.rank_count), key=ranks.__getitem__)
+        return list(map(values.__getitem__, self._order))
+
+    def list_values(self, name: str) -> list[Any]:
+        """Return field `name` by rank."""
+        values = list(self.iter_values(name))
+        return values if self.rank_count == 1 else self._sort_by_rank(values)
+
     def get_replies(self) -> list[ReplyT]:
-        return list(map(self.replies.__getitem__, range(self.rank_count)))
+        runs = (columns.list_messages() for _, columns in self._runs)
+        return self._sort_by_rank([*self._replies.values(), *chain.from_iterable(runs)])
 
 
 class ComputeTimes:
@@ -83,8 +113,8 @@ class ComputeTimes:
         self.last_seconds = 0.0
         """Zero until the second computation."""
 
-    def record_computation(self, replies: list[Computed]) -> None:
-        seconds = max(reply.compute_seconds for reply in replies)
+    def record_computation(self, computed: Gather[Computed]) -> None:
+        seconds = max(computed.iter_values("compute_seconds"))
         if self._first is None:
             self._first = seconds
         else:
@@ -174,9 +204,9 @@ class GroupContext:
             finish = Finish(step, is_stopped, self.stop.run_number or 0)
             self.effects.append(SendToRanks(receivers, finish))
 
-    def record_computation(self, replies: list[Computed]) -> None:
+    def record_computation(self, computed: Gather[Computed]) -> None:
         self.has_computed = True
-        self.compute_times.record_computation(replies)
+        self.compute_times.record_computation(computed)
 
     def create_gather(self) -> Gather[ReplyT]:
         self._request_id += 1

@@ -104,13 +104,13 @@ class HealDriver:
             case ranks.RankPosition():
                 self._rollback.add_reply(rank, reply.request_id, reply)
                 is_current = reply.request_id in (None, self._rollback.request_id)
-                if is_current and rank in self._rollback.replies:
+                if is_current and rank in self._rollback.senders:
                     self._positions[rank] = reply
                     if reply.has_replay_mismatch:
                         self._restart_at_snapshot()
             case ranks.Computed() if self._warmup:
                 if self._warmup.add_reply(rank, reply.request_id, reply):
-                    self._context.record_computation(self._warmup.get_replies())
+                    self._context.record_computation(self._warmup)
                     self._warmup = None
                     self._check.finish_warmup()
             case ranks.ReplayRequested() if self._replay_order:

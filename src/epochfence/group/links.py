@@ -5,9 +5,11 @@ Both sides count the messages of a rank's process, whose Join states its counts.
 
 from collections import deque
 from collections.abc import Mapping
+from operator import attrgetter
 
 from msgspec.structs import replace
 
+from epochfence.protocol.columns import MessageColumns
 from epochfence.protocol.rank_messages import (
     Join,
     LinkPosition,
@@ -26,6 +28,7 @@ MAX_LOGGED_COMMAND_COUNT = 64
 _UNCOUNTED_COMMANDS = frozenset((Ping, Refusal, UseAggregator))
 _UNCOUNTED_REPLIES = frozenset((RankHeartbeat, KeepAlive, Leave, Stop))
 """They are periodic, or every new connection repeats them."""
+_get_duplicate_count = attrgetter("_duplicate_count")
 
 
 class LeaderLink:
@@ -93,6 +96,20 @@ class RankLink:
             self._duplicate_count -= 1
             return False
         self._reply_count += 1
+        return True
+
+    @staticmethod
+    def accept_replies(links: list["RankLink"], replies: MessageColumns[RankReply]) -> bool:
+        """Equals `accept_reply` for each, unless it returns False and changes nothing."""
+        if type(replies.first) is RankHeartbeat:
+            for link, count in zip(links, replies.iter_values("command_count"), strict=True):
+                if count > link._confirmed_count:
+                    link._confirmed_count = count
+            return True
+        if type(replies.first) in _UNCOUNTED_REPLIES or any(map(_get_duplicate_count, links)):
+            return False
+        for link in links:
+            link._reply_count += 1
         return True
 
     def is_continued_by(self, join: Join, leader: Address) -> bool:

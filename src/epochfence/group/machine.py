@@ -5,7 +5,7 @@ the group's current role.
 """
 
 import math
-from itertools import compress, groupby
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -27,6 +27,7 @@ from epochfence.group.steps import StepDriver
 from epochfence.group.voter import record_epoch, record_proposal
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol import service_messages as messages
+from epochfence.protocol.columns import MessageColumns
 from epochfence.protocol.discovery import ServiceInfo
 from epochfence.protocol.inputs import Declaration, InputsAccepted, ReplacementNotice
 from epochfence.protocol.limits import merge_tensor_digests
@@ -465,38 +466,23 @@ class GroupMachine:
         self._dispatch_reply(rank, reply, now)
 
     def handle_rank_messages(
-        self, senders: list[int], replies: list[ranks.RankReply], now: float
+        self, senders: list[int], replies: MessageColumns[Any], now: float
     ) -> None:
-        """Equals `handle_rank_message` for each, but is faster for runs of one type.
-
-        The senders are joined ranks above 0.
-        """
+        """Equals `handle_rank_message` for each, but is faster. `senders` are joined, and not 0."""
         self._set_time(now)
-        stop = 0
-        for reply_type, grouped in groupby(replies, type):
-            run = list(grouped)
-            run_senders = senders[stop : (stop := stop + len(run))]
-            if reply_type in _FREQUENT_REPLIES and len(run) > 1 and not self._are_ranks_changed:
-                self._handle_frequent_replies(run_senders, run, now)
-            else:
-                for rank, reply in zip(run_senders, run, strict=True):
-                    self.handle_rank_message(rank, reply, now)
-
-    def _handle_frequent_replies(
-        self, senders: list[int], replies: list[ranks.RankReply], now: float
-    ) -> None:
-        are_new = [*map(RankLink.accept_reply, map(self._links.__getitem__, senders), replies)]
-        senders, replies = [*compress(senders, are_new)], [*compress(replies, are_new)]
-        if not replies:
+        is_frequent = type(replies.first) in _FREQUENT_REPLIES and not self._are_ranks_changed
+        links = [*map(self._links.__getitem__, senders)] if is_frequent else []
+        if not (links and RankLink.accept_replies(links, replies)):
+            for rank, reply in zip(senders, replies.list_messages(), strict=True):
+                self.handle_rank_message(rank, reply, now)
             return
         self.ranks.record_step_messages(senders, replies, now)
-        if type(replies[0]) is ranks.RankHeartbeat:
+        if type(replies.first) is ranks.RankHeartbeat:
             return
         driver = self.role if type(self.role) is StepDriver and not self._is_broken else None
-        if driver and len(replies) > 1 and driver.add_early_replies(senders[:-1], replies[:-1]):
-            senders, replies = senders[-1:], replies[-1:]
-        for rank, reply in zip(senders, replies, strict=True):
-            self._dispatch_reply(rank, reply, now)
+        if not (driver and driver.add_early_replies(senders, replies)):
+            for rank, reply in zip(senders, replies.list_messages(), strict=True):
+                self._dispatch_reply(rank, reply, now)
 
     def _dispatch_reply(self, rank: int, reply: ranks.RankReply, now: float) -> None:
         context, role = self.context, self.role

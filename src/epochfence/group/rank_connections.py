@@ -20,7 +20,12 @@ from epochfence.errors import RefusedError
 from epochfence.group.context import SendToRanks
 from epochfence.group.links import RECONNECT_TIMEOUT_SECONDS
 from epochfence.group.machine import GroupMachine
-from epochfence.protocol.own_checksums import CHECKSUM_FIELDS, select_own_checksums
+from epochfence.protocol.columns import MessageColumns
+from epochfence.protocol.own_checksums import (
+    CHECKSUM_FIELDS,
+    select_block_checksums,
+    select_own_checksums,
+)
 from epochfence.protocol.rank_messages import Join, RankCommand, RankReply, UseAggregator
 from epochfence.protocol.service_messages import KeepAlive, ProcessExited, Refusal, Release
 from epochfence.transport.connection import Connection, is_process_dead
@@ -44,12 +49,29 @@ _get_ranks, _get_command = attrgetter("ranks"), attrgetter("command")
 RankConnection = Connection[RankReply] | Tunnel[RankReply]
 
 
+class _Block:
+    """The receivers behind one aggregator."""
+
+    def __init__(self, uplink: Uplink[RankReply], tunnel_ids: dict[int, int]) -> None:
+        """`tunnel_ids` is by rank."""
+        self.uplink, self._tunnel_ids = uplink, list(tunnel_ids.values())
+        self._ranks = slice(min(tunnel_ids), max(tunnel_ids) + 1)
+        self._indexes = [rank - self._ranks.start for rank in tunnel_ids]
+
+    def queue_commands(self, commands: list[RankCommand]) -> None:
+        for command in commands:
+            if type(command) in CHECKSUM_FIELDS:
+                selected = select_block_checksums(command, self._ranks)
+                self.uplink.queue_messages(self._tunnel_ids, [selected], self._indexes)
+            else:
+                self.uplink.queue_messages(self._tunnel_ids, [command])
+
+
 @dataclass(frozen=True, slots=True)
 class _Receivers:
     ranks: tuple[int, ...]
     direct: dict[int, Connection[RankReply]]
-    tunnel_ids: dict[Uplink[RankReply], dict[int, int]]
-    """By aggregator and rank."""
+    blocks: list[_Block]
 
 
 class RankConnections:
@@ -104,23 +126,24 @@ class RankConnections:
                 for rank, connection in receivers.direct.items():
                     own_commands = [select_own_checksums(command, rank) for command in commands]
                     Connection.broadcast_messages((connection,), own_commands)
-            for uplink, tunnel_ids in receivers.tunnel_ids.items():
-                for command in commands:
-                    _queue_command(uplink, tunnel_ids, command)
+            for block in receivers.blocks:
+                block.queue_commands(commands)
                 if len(ranks) > 1:  # Its ranks start while the others' commands are encoded.
-                    uplink.flush_messages()
+                    block.uplink.flush_messages()
         for uplink in self._uplinks:
             uplink.flush_messages()
 
     def _find_receivers(self, ranks: tuple[int, ...]) -> _Receivers:
         if self._receivers and self._receivers.ranks is ranks:
             return self._receivers
-        receivers = _Receivers(ranks, {}, {})
+        receivers = _Receivers(ranks, {}, [])
+        tunnel_ids: dict[Uplink[RankReply], dict[int, int]] = {}
         for rank in ranks:
             if isinstance(connection := self._connections.get(rank), Tunnel):
-                receivers.tunnel_ids.setdefault(connection.uplink, {})[rank] = connection.id
+                tunnel_ids.setdefault(connection.uplink, {})[rank] = connection.id
             elif connection:
                 receivers.direct[rank] = connection
+        receivers.blocks.extend(itertools.starmap(_Block, tunnel_ids.items()))
         if len(ranks) > 1:
             self._receivers = receivers
         return receivers
@@ -164,7 +187,7 @@ class RankConnections:
     def _handle_reply(self, rank: int, reply: RankReply) -> None:
         self._machine.handle_rank_message(rank, reply, time.monotonic())
 
-    def _handle_replies(self, ranks: list[int], replies: list[RankReply]) -> None:
+    def _handle_replies(self, ranks: list[int], replies: MessageColumns[RankReply]) -> None:
         self._machine.handle_rank_messages(ranks, replies, time.monotonic())
 
     def _admit_rank(self, join: Join, connection: RankConnection) -> bool:
@@ -261,13 +284,3 @@ class RankConnections:
                 (await connect_async(address, Channel.RECALL, self._credentials)).close()
         await asyncio.sleep(RECALL_SILENCE_SECONDS)
         self._recalled_ranks.discard(rank)
-
-
-def _queue_command(
-    uplink: Uplink[RankReply], tunnel_ids: Mapping[int, int], command: RankCommand
-) -> None:
-    if type(command) not in CHECKSUM_FIELDS:
-        uplink.queue_messages(list(tunnel_ids.values()), [command])
-        return
-    for rank, tunnel_id in tunnel_ids.items():
-        uplink.queue_messages([tunnel_id], [select_own_checksums(command, rank)])

@@ -4,6 +4,7 @@ from collections.abc import Set
 from dataclasses import dataclass, field
 from typing import Any
 
+from epochfence.protocol.columns import MessageColumns
 from epochfence.protocol.rank_messages import (
     Computed,
     EnterEpoch,
@@ -257,20 +258,25 @@ class RankTable:
             rank.heard_at = now
             rank.subtract_interruption(now)
 
-    def record_step_messages(self, ranks: list[int], messages: list[Any], now: float) -> None:
-        """Like `record_message` for joined ranks, and for one type that every step has."""
-        entries, message_type = [*map(self._ranks.__getitem__, ranks)], type(messages[0])
-        for entry in entries:
-            entry.heard_at = now
+    def record_step_messages(
+        self, ranks: list[int], messages: MessageColumns[Any], now: float
+    ) -> None:
+        """Like `record_message` for joined ranks, and for a type that every step has."""
+        entries, message_type = map(self._ranks.__getitem__, ranks), type(messages.first)
         if message_type is RankHeartbeat:
-            for entry, message in zip(entries, messages, strict=True):
+            for entry, message in zip(entries, messages.list_messages(), strict=True):
+                entry.heard_at = now
                 entry.record_heartbeat(message, now)
-        elif message_type in (Computed, Reduced):
+        elif message_type is Computed:
+            for entry, layout in zip(entries, messages.iter_values("gradient_layout"), strict=True):
+                entry.heard_at = entry.idle_at = now
+                entry.gradient_layout, entry.interrupted_seconds = layout, 0.0
+        elif message_type is Reduced:
             for entry in entries:
-                entry.idle_at, entry.interrupted_seconds = now, 0.0
-        if message_type is Computed:
-            for entry, message in zip(entries, messages, strict=True):
-                entry.gradient_layout = message.gradient_layout
+                entry.heard_at, entry.idle_at, entry.interrupted_seconds = now, now, 0.0
+        else:
+            for entry in entries:
+                entry.heard_at = now
 
     def record_message(self, rank: int, message: RankReply, now: float) -> None:
         entry = self._ranks.get(rank)

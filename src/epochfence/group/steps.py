@@ -1,6 +1,7 @@
 """The leader's logic while its group is a member of an epoch."""
 
 import math
+import operator
 from dataclasses import dataclass
 from enum import Enum, auto
 from typing import Any
@@ -13,6 +14,7 @@ from epochfence.group.warmup_check import CheckPhase, MemberCheck, create_warmup
 from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol.adoption import has_same_update
 from epochfence.protocol.batch_counts import get_batch_count
+from epochfence.protocol.columns import MessageColumns
 from epochfence.protocol.erasure_code import find_step_stripe
 from epochfence.protocol.failure_domains import list_sites
 from epochfence.protocol.records import (
@@ -80,14 +82,16 @@ class Gradient:
 
     @property
     def is_rejected(self) -> bool:
-        return self.is_outlier or not all(r.is_finite for r in self.computed.replies.values())
+        return self.is_outlier or not all(self.computed.iter_values("is_finite"))
 
-    def list_durations(self) -> list[float]:
-        """Return the seconds of each rank."""
-        return [self.earlier_seconds + r.compute_seconds for r in self.computed.get_replies()]
+    def get_duration(self) -> float:
+        """Return the seconds of the rank that took the longest."""
+        seconds: float = max(self.computed.iter_values("compute_seconds"))
+        return self.earlier_seconds + seconds
 
     def find_slowest_rank(self) -> int:
-        seconds = [r.compute_seconds - r.group_wait_seconds for r in self.computed.get_replies()]
+        columns = map(self.computed.list_values, ("compute_seconds", "group_wait_seconds"))
+        seconds = list(map(operator.sub, *columns))
         return seconds.index(max(seconds))
 
 
@@ -351,7 +355,7 @@ class StepDriver:
             )
 
         batch_index, computed = gradient.audited
-        digests = tuple(reply.batch_digest for reply in computed.get_replies())
+        digests = tuple(computed.list_values("batch_digest"))
         return self._audit.advance(self.attempt_order, (batch_index, digests), create_probe)
 
     def _start_compute(
@@ -384,7 +388,7 @@ class StepDriver:
         )
         context.broadcast_command(command)
         indexes = tuple(sorted((*summed, *(failed or missing))))
-        seconds = max(continued.list_durations()) if continued else 0.0
+        seconds = continued.get_duration() if continued else 0.0
         details = keeps_sum, bool(failed), seconds, schedule.is_reproducible
         audited = (first_index, computed) if is_audited else audited
         return Gradient(step, indexes, computed, verified, *details, audited=audited)
@@ -472,7 +476,7 @@ class StepDriver:
         context, step = self._context, self.step
         may_apply = self._is_repairing if self._is_held else self.is_reducing
         if may_apply and self._reduced and self._reduced.is_complete:
-            self._start_apply(self._reduced.get_replies())
+            self._start_apply(self._reduced)
         if self.is_reducing and self._is_gradient_rejected():
             context.broadcast_command(ranks.CancelReduce())
             self._phase = AttemptPhase.COMPUTING
@@ -537,14 +541,14 @@ class StepDriver:
             sources = select_sources(others, self._offers, rank)
             context.send_command(rank, ranks.FetchUpdate(self._reduced.request_id, value, sources))
 
-    def add_early_replies(self, senders: list[int], replies: list[Any]) -> bool:
+    def add_early_replies(self, senders: list[int], replies: MessageColumns[Any]) -> bool:
         """Record replies of one type, and return True, if all are current and none is the last."""
         gather: Gather[Any] | None = None
-        match replies[0]:
+        match replies.first:
             case ranks.Computed(request_id):
                 gathers = (g.computed for g in (self._next_gradient, self._gradient) if g)
                 gather = next((each for each in gathers if each.request_id == request_id), None)
-            case ranks.StateVerified() if self._gradient and all(r.is_intact for r in replies):
+            case ranks.StateVerified(is_intact=True) if self._gradient and not replies.varying:
                 gather = self._gradient.verified
             case ranks.Reduced() if self.is_reducing:
                 gather = self._reduced
@@ -560,7 +564,7 @@ class StepDriver:
                     gradient.computed_at = now
                     if gradient.is_isolated and not gradient.is_rejected:
                         self._context.send_message(BatchStarted(gradient.step, None))
-                    self._context.record_computation(gradient.computed.get_replies())
+                    self._context.record_computation(gradient.computed)
                     return True
             return self._audit.add_reply(rank, reply)
         if type(reply) is ranks.Reduced and self._reduced and self.is_reducing:
@@ -572,7 +576,7 @@ class StepDriver:
             and self._applied
             and self._applied.add_reply(rank, reply.request_id, reply)
         ):
-            self._finish_apply(self._applied.get_replies())
+            self._finish_apply(self._applied)
             return True
         return False
 
@@ -604,11 +608,11 @@ class StepDriver:
                 # The write may have been this attempt's, which then gets no other outcome.
                 self._outcome = reply
 
-    def _start_apply(self, replies: list[ranks.Reduced]) -> None:
+    def _start_apply(self, reduced: Gather[ranks.Reduced]) -> None:
         context, step = self._context, self.step
-        summands = [reply.summand for reply in replies if reply.summand is not None]
+        summands = [summand for summand in reduced.list_values("summand") if summand is not None]
         self._phase, self._applied = AttemptPhase.APPLYING, context.create_gather()
-        self._is_applied, self._is_resumable = True, any(reply.is_resumable for reply in replies)
+        self._is_applied, self._is_resumable = True, any(reduced.iter_values("is_resumable"))
         stripe = find_step_stripe(self.epoch, context.group, step)
         group_sum = _add_summands(summands) if summands else None
         may_fail = self._is_step_of_later_stage
@@ -618,11 +622,11 @@ class StepDriver:
         if step < context.final_step and batch_list and self._may_speculate(batch_list):
             self._next_gradient = self._start_compute(step + 1, batch_list)
 
-    def _finish_apply(self, replies: list[ranks.Applied]) -> None:
+    def _finish_apply(self, applied: Gather[ranks.Applied]) -> None:
         value = self._value = StepValue(
             self.step,
-            tuple(reply.checksum for reply in replies),
-            tuple(reply.update_checksum for reply in replies),
+            tuple(applied.list_values("checksum")),
+            tuple(applied.list_values("update_checksum")),
         )
         if self._is_step_of_later_stage and value != self._get_adopted_value():
             # Equal acknowledgements of this result could outvote the right one.
@@ -635,17 +639,17 @@ class StepDriver:
                 self._report_outcome(ReduceFailed(*self.attempt_order, (), reason))
         elif self._phase is AttemptPhase.APPLYING:  # Otherwise the stripes are an earlier epoch's.
             self._phase = AttemptPhase.REPORTED
-            if all(reply.is_stored for reply in replies):
-                self._acknowledge_step(value, replies)
+            if all(applied.iter_values("is_stored")):
+                self._acknowledge_step(value, applied)
 
-    def _acknowledge_step(self, value: StepValue, replies: list[ranks.Applied]) -> None:
+    def _acknowledge_step(self, value: StepValue, applied: Gather[ranks.Applied]) -> None:
         step = value.step
         batch_list = self._get_batch_list(step)
-        durations, wait_seconds, slowest_rank = [0.0], 0.0, 0
-        reduced = self._reduced.get_replies() if self._reduced and self._reduced.is_complete else ()
-        send_times = [reply.send_seconds for reply in reduced] or [0.0]
+        seconds, wait_seconds, slowest_rank, send_times = 0.0, 0.0, 0, [0.0]
+        if self._reduced and self._reduced.is_complete:
+            send_times = self._reduced.list_values("send_seconds")
         if self._gradient and batch_list and not self._get_adopted_value():
-            batch_list, durations = self._gradient.batch_indexes, self._gradient.list_durations()
+            batch_list, seconds = self._gradient.batch_indexes, self._gradient.get_duration()
             slowest_rank = self._gradient.find_slowest_rank()
             wait_seconds = max(0.0, self._gradient.reduced_at - self._gradient.computed_at)
         revision = self._context.membership.revision
@@ -664,14 +668,14 @@ class StepDriver:
         self._report_outcome(
             Acknowledge(
                 acknowledgement,
-                max(reply.update_bytes for reply in replies),
-                max(durations),
+                max(applied.iter_values("update_bytes")),
+                seconds,
                 slowest_rank,
-                max(reply.sync_seconds for reply in replies),
+                max(applied.iter_values("sync_seconds")),
                 not self._context.compute_times.last_seconds,
-                apply_seconds=max(reply.apply_seconds for reply in replies),
+                apply_seconds=max(applied.iter_values("apply_seconds")),
                 reduce_wait_seconds=wait_seconds,
-                send_seconds=max(send_times),
-                slowest_sender=send_times.index(max(send_times)),
+                send_seconds=(send_seconds := max(send_times)),
+                slowest_sender=send_times.index(send_seconds),
             )
         )

@@ -51,6 +51,11 @@ def select_own_checksums(command: ranks.RankCommand, rank: int) -> ranks.RankCom
     return _convert_command(command, lambda checksums: checksums[rank : rank + 1])
 
 
+def select_block_checksums(command: ranks.RankCommand, block: slice) -> ranks.RankCommand:
+    """Return `command` for the aggregator of the ranks in `block`, which selects their own."""
+    return _convert_command(command, lambda checksums: checksums[block])
+
+
 def expand_own_checksums(command: ranks.RankCommand, rank: int) -> ranks.RankCommand:
     """Move the received checksums back to index `rank`. Those of other ranks are unknown."""
     return _convert_command(command, lambda checksums: checksums and ("",) * rank + checksums)

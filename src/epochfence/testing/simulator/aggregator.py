@@ -7,6 +7,7 @@ from epochfence.aggregator.batch import MessageBatch
 from epochfence.aggregator.node import HEARTBEAT_DELAY_SECONDS
 from epochfence.group.machine import HEARTBEAT_SECONDS
 from epochfence.group.rank_connections import MOVE_SECONDS, RECALL_SILENCE_SECONDS
+from epochfence.protocol.columns import MessageColumns, decode_columns
 from epochfence.protocol.rank_messages import RankCommand, RankReply
 from epochfence.testing.simulator.world import Endpoint, Process
 
@@ -20,7 +21,7 @@ class SimulatedAggregator:
         self,
         leader: Process,
         endpoints: dict[int, Endpoint],
-        on_replies: Callable[[list[int], list[RankReply]], None],
+        on_replies: Callable[[list[int], MessageColumns[Any]], None],
     ) -> None:
         """`endpoints` is the leader's table of its ranks' current links."""
         self._leader, self._world = leader, leader.world
@@ -39,7 +40,7 @@ class SimulatedAggregator:
 
     def forward_reply(self, rank: int, endpoint: Endpoint, reply: RankReply) -> None:
         if not self._is_tunnel(endpoint):
-            self._on_replies([rank], [reply])
+            self._on_replies([rank], MessageColumns(reply, 1, {}))
             return
         self._replies.append((rank, endpoint, reply))
         if len(self._replies) == 1:
@@ -59,9 +60,9 @@ class SimulatedAggregator:
         for rank, endpoint, reply in replies:
             if self._endpoints.get(rank) is endpoint:
                 batch.add_message(rank, reply)
-        frame = batch.create_frame()
-        messages: list[Any] = frame.messages
-        self._on_replies(frame.tunnel_ids, messages)
+        for run in batch.create_frame().runs:
+            columns = decode_columns(run.first, len(run.tunnel_ids), run.columns)
+            self._on_replies(run.tunnel_ids, columns)
 
     def kill(self) -> None:
         self._replies, self._commands = [], []

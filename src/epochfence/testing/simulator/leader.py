@@ -12,6 +12,7 @@ from epochfence.group.leader import STALL_MEMORY_SECONDS, STALL_SECONDS
 from epochfence.group.links import RECONNECT_TIMEOUT_SECONDS
 from epochfence.group.machine import GroupMachine
 from epochfence.group.session import LeaderIdentity
+from epochfence.protocol.columns import MessageColumns
 from epochfence.protocol.own_checksums import select_own_checksums
 from epochfence.protocol.rank_messages import Join, RankCommand, RankReply
 from epochfence.protocol.records import HardState, ProgressRecord
@@ -162,7 +163,7 @@ class LeaderShell:
         self.machine.handle_rank_message(rank, reply, self._world.now)
         self._execute_effects()
 
-    def _handle_replies(self, senders: list[int], replies: list[RankReply]) -> None:
+    def _handle_replies(self, senders: list[int], replies: MessageColumns[RankReply]) -> None:
         self.machine.handle_rank_messages(senders, replies, self._world.now)
         self._execute_effects()
 

@@ -60,7 +60,7 @@ class ServiceAggregatorProcess(Process):
             self._parent = parent = endpoints[0]
             parent.on_message, parent.on_close = self._deliver_messages, self._lose_parent
             service.accept_aggregator(endpoints[1])
-            parent.send_message(ChildMessages([], [], self._registration))
+            parent.send_message(ChildMessages([], self._registration))
 
     def _lose_parent(self) -> None:
         self._parent, self._batch = None, MessageBatch()
@@ -96,12 +96,12 @@ class ServiceAggregatorProcess(Process):
         if self._parent and batch.message_count:
             self._parent.send_message(batch.create_frame())
 
-    def _deliver_messages(self, deliveries: list[Delivery]) -> None:
-        for tunnel_ids, messages in deliveries:
-            for tunnel_id in filter(self.children.__contains__, tunnel_ids):
-                for message in messages:
+    def _deliver_messages(self, deliveries: list[Delivery[Any]]) -> None:
+        for delivery in deliveries:
+            for tunnel_id in filter(self.children.__contains__, delivery.tunnel_ids):
+                for message in delivery.messages:
                     self.children[tunnel_id].send_message(message)
-                if not messages:
+                if not delivery.messages:
                     self.children.pop(tunnel_id).close()
 
 
