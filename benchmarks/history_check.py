@@ -81,20 +81,30 @@ class GeneratedJob:
             "carried": None if step else self._get_commit(0),
         }
 
+    def _select_value(self, value: Json, rank: int) -> Json:
+        if self._options.format < 4 or not rank:
+            return value
+        return value | {name: [value[name][rank]] for name in ("checksums", "update_checksums")}
+
     def _enter_epoch(self, step: int, rank: int) -> Iterator[Event]:
         create, epoch = partial(create_event, step), self._get_epoch(step)
         peers = {group: ("127.0.0.1", 10000 + group) for group in self._groups}
-        addresses = {group: [peer] * self._options.group_size for group, peer in peers.items()}
+        rank_count = 1 if rank else self._options.group_size  # Only a leader records them.
+        addresses = {group: [peer] * rank_count for group, peer in peers.items()}
         value, number = self._get_commit(max(step - 1, 0))["value"], epoch["number"]
         if not step:
             yield create("sent", "Hello", launcher_id="1")
-            yield create("sent", "CheckReport", membership={"term": TERM}, progress={})
+            yield create("sent", "Report", membership={"term": TERM}, progress={})
             yield create("reply", "RankPosition", step=0, checksum=value["checksums"][rank])
         yield create("received", "Propose", proposal=epoch)
         yield create(
             "received", "Directive", epoch=number, attempt=0, commit=None, addresses=addresses
         )
-        fields = {"peers": peers, "schedule": epoch["schedule"], "value": value}
+        fields = {
+            "peers": peers,
+            "schedule": epoch["schedule"],
+            "value": self._select_value(value, rank),
+        }
         yield create("command", "EnterEpoch", epoch=number, **fields)
 
     def _run_step(self, step: int, group: int, rank: int) -> Iterator[Event]:
@@ -120,7 +130,8 @@ class GeneratedJob:
         acknowledgement = {"value": commit["value"], **attempt, **batch}
         yield create("sent", "Acknowledge", acknowledgement=acknowledgement, **costs)
         yield create("received", "Directive", commit=commit, **attempt)
-        yield create("command", "Promote", value=commit["value"], epoch=commit["epoch"])
+        value = self._select_value(commit["value"], rank)
+        yield create("command", "Promote", value=value, epoch=commit["epoch"])
         if step:
             saved = {"index": step, "epoch": commit["epoch"], "checksum": checksum}
             if self._options.format == 1:
@@ -142,6 +153,7 @@ class GeneratedJob:
             if step % self._options.steps_per_epoch == 0:
                 yield from self._enter_epoch(step, rank)
             yield from self._run_step(step, group, rank)
+        yield create_event(self._options.steps, "command", "Finish", step=self._options.steps - 1)
 
     def write_member_file(self, member: tuple[int, int]) -> None:
         group, rank = member
@@ -167,11 +179,12 @@ def write_history() -> None:
     parser.add_argument("--group-size", type=int, default=8)
     parser.add_argument("--steps", type=int, default=669)
     parser.add_argument("--steps-per-epoch", type=int, default=15)
-    parser.add_argument("--format", type=int, choices=(1, 2), default=2)
+    parser.add_argument("--format", type=int, choices=(1, 2, 4), default=2)
+    parser.add_argument("--state-kib", type=int, default=120 << 10)
     parser.add_argument("--processes", type=int, default=4)
     options = parser.parse_args()
     settings = WorkloadSettings(
-        state_bytes=120 << 20, gradient_bytes=300 << 10, group_size=options.group_size
+        state_bytes=options.state_kib << 10, gradient_bytes=300 << 10, group_size=options.group_size
     )
     write_workload_file(options.directory, settings)
     ranks = range(options.group_size)

@@ -32,7 +32,7 @@ from epochfence.protocol import rank_messages as ranks
 from epochfence.protocol.discovery import RELAY_DELAY_SECONDS, ServiceAddresses, ServiceInfo
 from epochfence.protocol.inputs import Declaration, ReplacementNotice
 from epochfence.protocol.member_settings import MemberSettings
-from epochfence.protocol.own_checksums import expand_own_checksums
+from epochfence.protocol.own_checksums import expand_own_checksums, select_own_checksums
 from epochfence.protocol.records import Address
 from epochfence.protocol.service_messages import (
     Hello,
@@ -240,7 +240,10 @@ class MemberClient:
         if type(command) is Ping:
             self._services.learn_addresses(command.standbys)
         elif self.history:
-            self.history.write_event("command", command)
+            rank = self._settings.rank
+            self.history.write_event(
+                "command", select_own_checksums(command, rank) if rank else command
+            )
         self._leader_heard_at = time.monotonic()
         if type(command) is ReplacementNotice:
             logger.log(logging.WARNING if command.is_warning else logging.INFO, "%s", command.text)

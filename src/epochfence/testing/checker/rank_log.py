@@ -42,6 +42,10 @@ class RankReader:
     def _add_violation(self, promise: Promise, text: str) -> None:
         self._evidence.add_violation(promise, f"{self._member} {text}")
 
+    def _get_own_checksum(self, checksums: tuple[str, ...]) -> str:
+        """Since format 4, a rank above 0 records only its own."""
+        return checksums[self._member.rank if len(checksums) > 1 else 0]
+
     def read_event(self, event: Event, message: object) -> None:
         if isinstance(message, messages.CommitStep):  # Its checksums differ between ranks.
             self._previous_command = {"epoch": message.epoch, "step": message.value.step}
@@ -116,7 +120,7 @@ class RankReader:
             )
 
     def _enter_epoch(self, number: int, value: messages.Value) -> None:
-        member = self._member
+        member, checksum = self._member, self._get_own_checksum(value.checksums)
         if number <= member.epoch:
             self._add_violation("P3", f"entered epoch {number} after epoch {member.epoch}")
         if value.step < member.saved_step:
@@ -125,13 +129,13 @@ class RankReader:
         if self._checksum == "":
             # The leader may not know yet that the rollback failed.
             self._evidence.invalid_entries.append((member, number))
-        elif self._checksum != value.checksums[member.rank]:
+        elif self._checksum != checksum:
             self._add_violation(
                 "P2",
                 f"entered epoch {number} with checksum {self._checksum}, but step {value.step} "
-                f"has {value.checksums[member.rank]}",
+                f"has {checksum}",
             )
-        self._record_state(value.step, value.checksums[member.rank])
+        self._record_state(value.step, checksum)
         self._evidence.counts["epoch_entries"] += 1
         member.entered_epochs.add(number)
         member.epoch, member.saved_step = number, value.step
@@ -210,14 +214,21 @@ class RankReader:
 
     def _record_commit_command(self, value: messages.Value, epoch: int, time: float) -> None:
         member = self._member
-        if value.checksums[0]:
+        result = (
+            self._get_own_checksum(value.checksums),
+            self._get_own_checksum(value.update_checksums),
+        )
+        has_all_ranks = len(value.checksums) > member.rank and value.checksums[0]
+        if has_all_ranks:
             self._evidence.commits[value.step][Commit(value, epoch, None)] = None
-        else:  # Since format 4, a rank above 0 gets only its own checksums.
-            result = (value.checksums[member.rank], value.update_checksums[member.rank])
+        else:
             self._evidence.follower_commits[value.step, epoch, member.rank, result] = member
         self._evidence.add_announcement(epoch, value.step, time)
         member.committed_step = value.step
         if epoch < member.epoch:
+            if not has_all_ranks:
+                unknown = ("",) * member.rank
+                value = messages.Value(value.step, (*unknown, result[0]), (*unknown, result[1]))
             self._evidence.stale_commits.append((member, value, epoch, member.epoch))
         if value.step < member.saved_step:
             text = f"went back from saved step {member.saved_step} to {value.step}"
@@ -248,8 +259,8 @@ class RankReader:
                 self._record_state(reply.step, reply.checksum)
             case messages.CheckpointWritten():
                 for write in self._pending_writes.pop(reply.checkpoint_id, ()):
-                    rank = self._member.rank
-                    key = (write.snapshot.step, rank, write.snapshot.checksums[rank])
+                    checksum = self._get_own_checksum(write.snapshot.checksums)
+                    key = (write.snapshot.step, self._member.rank, checksum)
                     self._evidence.written_stripes[key].add(write.stripe)
 
     def _read_applied(self, reply: messages.Applied, time: float) -> None:

@@ -1,5 +1,6 @@
 """Checks of saved steps across processes: P1, P2 and P7."""
 
+import math
 from collections import Counter, defaultdict
 from itertools import accumulate, pairwise
 
@@ -90,8 +91,9 @@ def _check_group(evidence: Evidence, commits: list[Commit], epoch: Epoch, group:
         if stripe_index is not None:
             stripe = Stripe(stripe_index, len(epoch.holders), data_count)
         _check_acknowledgement(evidence, commit, epoch, group)
+        acknowledged_at = _find_acknowledgement_time(evidence, commit, epoch, group)
         for rank in range(epoch.group_size):
-            _check_application(evidence, commit, epoch, group, rank, stripe)
+            _check_application(evidence, commit, epoch, group, rank, stripe, acknowledged_at)
 
 
 def _check_acknowledgement(evidence: Evidence, commit: Commit, epoch: Epoch, group: int) -> None:
@@ -120,7 +122,13 @@ def _check_acknowledgement(evidence: Evidence, commit: Commit, epoch: Epoch, gro
 
 
 def _check_application(
-    evidence: Evidence, commit: Commit, epoch: Epoch, group: int, rank: int, stripe: Stripe | None
+    evidence: Evidence,
+    commit: Commit,
+    epoch: Epoch,
+    group: int,
+    rank: int,
+    stripe: Stripe | None,
+    acknowledged_at: float,
 ) -> None:
     members, value = evidence.find_participants(epoch, group, rank), commit.value
     recorded = [a for m in members for a in m.applications.get((epoch.number, value.step), ())]
@@ -142,7 +150,7 @@ def _check_application(
     elif stripe and all(application.stripe != stripe for application in applications):
         text = f"{subject} did not sync stripe {stripe.index} of {stripe.count}"
         evidence.add_violation("P7", text)
-    elif _is_acknowledged_early(evidence, commit, epoch, group, applications[0]):
+    elif acknowledged_at < applications[0].time:
         evidence.add_violation("P1", f"{subject} synced it after the group's acknowledgement")
     elif all(a.gradient and not a.gradient.is_intact for a in applications):
         evidence.add_violation("P2", f"{subject} did not verify the state behind its gradient")
@@ -150,13 +158,13 @@ def _check_application(
         evidence.counts["rank_checksums"] += 1
 
 
-def _is_acknowledged_early(
-    evidence: Evidence, commit: Commit, epoch: Epoch, group: int, application: Application
-) -> bool:
-    return evidence.has_one_clock and any(
-        (sent := leader.find_acknowledgement(commit)) and sent.time < application.time
-        for leader in evidence.find_participants(epoch, group, 0)
-    )
+def _find_acknowledgement_time(
+    evidence: Evidence, commit: Commit, epoch: Epoch, group: int
+) -> float:
+    """Return that of the group's first one, or infinity if no time can be compared."""
+    leaders = evidence.find_participants(epoch, group, 0) if evidence.has_one_clock else []
+    sent = (leader.find_acknowledgement(commit) for leader in leaders)
+    return min((each.time for each in sent if each), default=math.inf)
 
 
 def _check_states(
