@@ -22,6 +22,7 @@ from pathlib import Path
 
 import msgspec
 import uvloop
+from job_viewer import JobViewer
 from real_jobs import get_cpu_seconds
 
 from epochfence.aggregator.frames import ChildMessages, Delivery, MessageRun, Registration
@@ -163,7 +164,7 @@ def measure_case(group_count, group_size, options, directory):
             create_group(cluster, *e, options.compute_seconds) for e in enumerate(real_counts)
         ]
         leader, service = groups[0][0], cluster.services[0]
-        started_at = time.time()
+        viewer, started_at = JobViewer(cluster, options.viewer), time.time()
         cluster.start(service, *itertools.chain(*groups))
         before = cluster.wait_until(
             lambda s: len(s.groups) == group_count and has_epoch_saved_step(s), TIMEOUT_SECONDS
@@ -171,7 +172,7 @@ def measure_case(group_count, group_size, options, directory):
         figures = {"start_seconds": time.time() - started_at, "start_epochs": before.epoch}
         time.sleep(options.warmup_seconds)
         first, start = [get_cpu_seconds([node]) for node in (leader, service)], time.time()
-        time.sleep(options.seconds)
+        figures |= viewer.watch_job(options.seconds)
         last, end = [get_cpu_seconds([node]) for node in (leader, service)], time.time()
         times = [step["time"] for step in read_saved_steps(leader) if step["time"] > start]
         rounds = [1000 * (b - a - options.compute_seconds) for a, b in itertools.pairwise(times)]
@@ -210,6 +211,7 @@ def run_benchmark():
     parser.add_argument("--seconds", type=float, default=20.0)
     parser.add_argument("--warmup-seconds", type=float, default=4.0)
     parser.add_argument("--compute-seconds", type=float, default=0.0)
+    parser.add_argument("--viewer", action="store_true", help="read the dashboard every second")
     parser.add_argument("--leader", help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.leader:

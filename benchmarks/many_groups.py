@@ -23,6 +23,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from control_plane import FIRST_MEMBER_PORT, LAST_MEMBER_PORT, split_groups
+from job_viewer import JobViewer
 from large_groups import TIMEOUT_SECONDS, read_saved_steps, wait_for_saved_step
 from real_jobs import get_cpu_seconds
 
@@ -58,6 +59,7 @@ class Job:
         self.service, self.standby = cluster.services
         for node, core in zip(cluster.services, options.service_cores, strict=True):
             node.command[:0] = ["taskset", "-c", str(core)]
+        self.viewer = JobViewer(cluster, options.viewer)
         self.leaders, self.launchers = [], []
         pace = [f"--heal-seconds={HEAL_SECONDS}", f"--compute-seconds={options.compute_seconds}"]
         for groups in split_groups(cluster.group_count, options.processes):
@@ -113,12 +115,12 @@ class Job:
     def measure_rounds(self):
         time.sleep(self.options.warmup_seconds)
         first, start = [get_cpu_seconds([node]) for node in self.cluster.services], time.time()
-        time.sleep(self.options.seconds)
+        figures = self.viewer.watch_job(self.options.seconds)
         last, end = [get_cpu_seconds([node]) for node in self.cluster.services], time.time()
         times = [s["time"] for s in read_saved_steps(self.leaders[0]) if start < s["time"] < end]
         pace = self.options.compute_seconds
         rounds = [1000 * (later - at - pace) for at, later in itertools.pairwise(times)]
-        return {
+        return figures | {
             "round_count": len(rounds),
             "round_p50_ms": statistics.median(rounds),
             "round_p99_ms": statistics.quantiles(rounds, n=100, method="inclusive")[98],
@@ -184,6 +186,7 @@ def run_benchmark():
     parser.add_argument("--half-core", action="store_true", help="in the restart and the takeover")
     parser.add_argument("--launcher-rate", type=float, default=800.0, help="starts per second")
     parser.add_argument("--launchers", action=argparse.BooleanOptionalAction, default=True)
+    parser.add_argument("--viewer", action="store_true", help="read the dashboard every second")
     options = parser.parse_args()
     if len(cores) < 3:
         parser.error(f"{len(cores)} cores are too few for two services and the members")

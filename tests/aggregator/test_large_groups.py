@@ -1,5 +1,6 @@
 """Groups whose ranks reach their leader through real aggregator processes."""
 
+import json
 import os
 import random
 import signal
@@ -119,6 +120,16 @@ def test_dead_rank_behind_an_aggregator_removes_its_group_before_any_timeout(clu
     cluster.wait_for_groups(range(3))
     wait_for_aggregators(others)
     check_job(cluster)
+
+
+def test_history_of_a_rank_has_only_its_own_checksums(cluster):
+    for node in [start_ranks(cluster, group) for group in range(3)]:
+        wait_for_aggregators(node)
+    wait_for_more_steps(cluster)
+    check_job(cluster)
+    (path,) = cluster.history_directory.glob(f"group-0-rank-{GROUP_SIZE - 1}-*")
+    bodies = [json.loads(line)["body"] for line in path.read_text().split("\n")[1:-1]]
+    assert {len(body["value"]["checksums"]) for body in bodies if "value" in body} == {1}
 
 
 def test_release_reaches_the_ranks_behind_aggregators(cluster):
