@@ -85,4 +85,7 @@ def test_gather_takes_a_run_only_if_it_is_new_and_early(ranks, request_ids, expe
     gather = Gather(7, 4)
     gather.add_reply(0, 7, Reduced(7))
     is_added = gather.add_early_replies(ranks, create_columns([*map(Reduced, request_ids)]))
-    assert (is_added, gather.senders) == (len(expected_ranks) > 1, expected_ranks)
+    assert (is_added, set(filter(gather.has_reply, range(4)))) == (
+        len(expected_ranks) > 1,
+        expected_ranks,
+    )

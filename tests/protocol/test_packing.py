@@ -4,17 +4,20 @@ import random
 import zlib
 
 import pytest
+from msgspec.structs import replace
 
 from epochfence.errors import ProtocolError
 from epochfence.protocol.planning import plan_schedule
 from epochfence.protocol.records import (
     Acknowledgement,
     Address,
+    CommitRecord,
     EpochRecord,
     HardState,
     JobRecord,
     ProgressRecord,
     Schedule,
+    Snapshot,
     StepValue,
     Term,
     order_holders,
@@ -28,6 +31,7 @@ from epochfence.protocol.service_messages import (
     Report,
     Vote,
 )
+from epochfence.transport import packing
 from epochfence.transport.framing import FrameParser, encode_frame, encode_payload
 from epochfence.transport.packing import (
     FromServiceWire,
@@ -87,6 +91,20 @@ def test_directory_takes_under_four_bytes_per_rank():
     packed = send_and_receive(pack_for_leader(directive), FromServiceWire)
     assert unpack_message(packed) == directive
     assert len(encode_frame(packed)) < 4 * 256 * 64
+
+
+@pytest.mark.parametrize("rank_count", [1, 256])
+def test_commit_is_decoded_only_if_it_is_unknown(rank_count, monkeypatch):
+    value = StepValue(4, ("a",) * 256, ("u",) * 256)
+    commit = CommitRecord(value, 3, 1, Snapshot(2, ("c",) * 256))
+    directive = Directive(3, 1, commit, addresses={0: (Address("host", 1),) * rank_count})
+    packed = send_and_receive(pack_for_leader(directive), FromServiceWire)
+    assert unpack_message(packed).commit.value is value
+    monkeypatch.setattr(packing, "_values", packing._RecordCodec(StepValue))
+    monkeypatch.setattr(packing, "_snapshots", packing._RecordCodec(Snapshot))
+    assert unpack_message(packed) == directive
+    with pytest.raises(ProtocolError, match="packed checksums are invalid"):
+        unpack_message(replace(packed, commit_records=(b"\x01", b"\x01")))
 
 
 @pytest.mark.parametrize("columns", [({0: 2}, ["host"], [1]), ({0: -1, 1: 2}, ["host"], [1]), 7])

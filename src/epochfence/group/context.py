@@ -2,7 +2,6 @@
 
 from collections import deque
 from collections.abc import Iterator
-from dataclasses import dataclass, field
 from itertools import chain
 from operator import attrgetter
 from typing import Any, Generic, TypeVar
@@ -45,41 +44,51 @@ class Persist(Record, frozen=True):
 GroupEffect = SendToService | CloseSession | SendToRanks | Persist
 
 
-@dataclass(slots=True)
 class Gather(Generic[ReplyT]):
     """The replies of all ranks to one command."""
 
-    request_id: int
-    rank_count: int
-    senders: set[int] = field(default_factory=set)
-    _replies: dict[int, ReplyT] = field(default_factory=dict)
-    """These have arrived one by one, and the others are in `_runs`."""
-    _runs: list[tuple[list[int], MessageColumns[ReplyT]]] = field(default_factory=list)
-    _order: list[int] = field(default_factory=list)
-    """Once it is complete, this caches the index of each rank in `iter_values`."""
+    __slots__ = ("_has_replied", "_missing_count", "_replies", "_runs", "rank_count", "request_id")
+
+    def __init__(self, request_id: int, rank_count: int) -> None:
+        self.request_id = request_id
+        self.rank_count = self._missing_count = rank_count
+        self._has_replied = [False] * rank_count
+        self._replies: dict[int, ReplyT] = {}
+        """These have arrived one by one, and the others are in `_runs`."""
+        self._runs: list[tuple[list[int], MessageColumns[ReplyT]]] = []
 
     @property
     def is_complete(self) -> bool:
-        return len(self.senders) == self.rank_count
+        return not self._missing_count
+
+    def has_reply(self, rank: int) -> bool:
+        return self._has_replied[rank]
 
     def add_reply(self, rank: int, request_id: int | None, reply: ReplyT) -> bool:
         """Record a reply unless it is stale or repeated. Return whether it was the last one."""
-        if request_id != self.request_id or rank in self.senders:
+        if request_id != self.request_id or self._has_replied[rank]:
             return False
-        self.senders.add(rank)
-        self._replies[rank] = reply
-        return len(self.senders) == self.rank_count
+        self._has_replied[rank], self._replies[rank] = True, reply
+        self._missing_count -= 1
+        return not self._missing_count
 
     def add_early_replies(self, ranks: list[int], replies: MessageColumns[Any]) -> bool:
         """Record all of `replies` and return True, unless one is stale, repeated or the last."""
-        added = set(ranks)
-        is_early = len(ranks) == len(added) < self.rank_count - len(self.senders)
-        is_current = replies.first.request_id == self.request_id
-        is_uniform = "request_id" not in replies.varying
-        if is_added := is_early and is_current and is_uniform and self.senders.isdisjoint(added):
-            self.senders |= added
-            self._runs.append((ranks, replies))
-        return is_added
+        has_replied = self._has_replied
+        if (
+            replies.first.request_id != self.request_id
+            or "request_id" in replies.varying
+            or not len(ranks) == len(set(ranks)) < self._missing_count
+        ):
+            return False
+        for rank in ranks:  # This takes a third of the time of `any` with `map`.
+            if has_replied[rank]:
+                return False
+        for rank in ranks:
+            has_replied[rank] = True
+        self._missing_count -= len(ranks)
+        self._runs.append((ranks, replies))
+        return True
 
     def iter_values(self, name: str) -> Iterator[Any]:
         """Return field `name` of the replies so far, in no particular order."""
@@ -88,21 +97,21 @@ class Gather(Generic[ReplyT]):
             return values
         return chain(values, *(columns.iter_values(name) for _, columns in self._runs))
 
-    def _sort_by_rank(self, values: list[Any]) -> list[Any]:
-        if not self._order:
-            assert self.is_complete
-            ranks = [*self._replies, *chain.from_iterable(ranks for ranks, _ in self._runs)]
-            self._order = sorted(range(self.rank_count), key=ranks.__getitem__)
-        return list(map(values.__getitem__, self._order))
-
     def list_values(self, name: str) -> list[Any]:
-        """Return field `name` by rank."""
-        values = list(self.iter_values(name))
-        return values if self.rank_count == 1 else self._sort_by_rank(values)
+        """Return field `name` by rank, once all have replied."""
+        values: list[Any] = [None] * self.rank_count
+        for rank, reply in self._replies.items():
+            values[rank] = getattr(reply, name)
+        for ranks, columns in self._runs:
+            for rank, value in zip(ranks, columns.iter_values(name), strict=True):
+                values[rank] = value
+        return values
 
     def get_replies(self) -> list[ReplyT]:
-        runs = (columns.list_messages() for _, columns in self._runs)
-        return self._sort_by_rank([*self._replies.values(), *chain.from_iterable(runs)])
+        replies = dict(self._replies)
+        for ranks, columns in self._runs:
+            replies.update(zip(ranks, columns.list_messages(), strict=True))
+        return list(map(replies.__getitem__, range(self.rank_count)))
 
 
 class ComputeTimes:

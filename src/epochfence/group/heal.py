@@ -104,7 +104,7 @@ class HealDriver:
             case ranks.RankPosition():
                 self._rollback.add_reply(rank, reply.request_id, reply)
                 is_current = reply.request_id in (None, self._rollback.request_id)
-                if is_current and rank in self._rollback.senders:
+                if is_current and self._rollback.has_reply(rank):
                     self._positions[rank] = reply
                     if reply.has_replay_mismatch:
                         self._restart_at_snapshot()

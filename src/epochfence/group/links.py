@@ -4,8 +4,8 @@ Both sides count the messages of a rank's process, whose Join states its counts.
 """
 
 from collections import deque
-from collections.abc import Mapping
-from operator import attrgetter
+from dataclasses import dataclass, field
+from operator import sub
 
 from msgspec.structs import replace
 
@@ -24,11 +24,10 @@ from epochfence.protocol.service_messages import KeepAlive, Leave, Ping, Refusal
 RECONNECT_TIMEOUT_SECONDS = 1.0
 """A live rank without a connection is lost after this time."""
 MAX_RESENT_REPLY_COUNT = 64
-MAX_LOGGED_COMMAND_COUNT = 64
+TRIM_INTERVAL_COMMAND_COUNT = 8
 _UNCOUNTED_COMMANDS = frozenset((Ping, Refusal, UseAggregator))
 _UNCOUNTED_REPLIES = frozenset((RankHeartbeat, KeepAlive, Leave, Stop))
 """They are periodic, or every new connection repeats them."""
-_get_duplicate_count = attrgetter("_duplicate_count")
 
 
 class LeaderLink:
@@ -61,102 +60,138 @@ class LeaderLink:
         return [replace(join, link=position), *replies]
 
 
-class RankLink:
-    """A leader's side. It lasts until another process joins as that rank."""
+@dataclass(slots=True)
+class _RankLink:
+    process_id: int
+    first_command_count: int
+    commands: list[RankCommand] = field(default_factory=list)
+    """The last of its sent commands, which include all unconfirmed ones."""
 
-    __slots__ = (
-        "_commands", "_confirmed_count", "_duplicate_count", "_first_count", "_reply_count",
-        "_sent_count", "process_id",
-    )  # fmt: skip
 
-    def __init__(self, join: Join) -> None:
-        self.process_id = join.process_id
-        self._first_count = self._confirmed_count = self._sent_count = join.link.command_count
-        self._commands: list[RankCommand] = []
-        """The last of the `_sent_count` commands, which include all unconfirmed ones."""
-        self._reply_count = join.link.reply_count
-        self._duplicate_count = join.link.resent_reply_count
+class RankLinks:
+    """A leader's side. The link of a rank above 0 lasts until another process joins as that rank.
 
-    def record_commands(self, commands: list[RankCommand]) -> None:
-        self._sent_count += len(commands)
-        self._commands += commands
-        self._drop_confirmed_commands()
+    A step touches only the lists of counts, and one list of the commands that all ranks get.
+    """
 
-    def _drop_confirmed_commands(self) -> None:
-        unconfirmed_count = max(0, self._sent_count - self._confirmed_count)
-        del self._commands[: max(0, len(self._commands) - unconfirmed_count)]
+    def __init__(self, group_size: int) -> None:
+        self._links: dict[int, _RankLink] = {}
+        self._sent_counts, self._confirmed_counts = [0] * group_size, [0] * group_size
+        self._reply_counts = [0] * group_size
+        self._duplicate_counts: dict[int, int] = {}
+        """By rank, this many of its next replies have arrived before. No entry is 0."""
+        self._receivers: tuple[int, ...] = ()
+        self._pending_count = 0
+        """`_sent_counts` lacks this many commands of all `_receivers`."""
+        self._pending_commands: list[RankCommand] = []
+        """These are the last of them, and include those that any receiver has not confirmed."""
 
-    def accept_reply(self, reply: RankReply) -> bool:
+    def get_process_ids(self) -> dict[int, int]:
+        return {rank: link.process_id for rank, link in self._links.items()}
+
+    def add_link(self, join: Join) -> None:
+        self._flush_commands()
+        rank, position = join.rank, join.link
+        self._links[rank] = _RankLink(join.process_id, position.command_count)
+        self._sent_counts[rank] = self._confirmed_counts[rank] = position.command_count
+        self._reply_counts[rank] = position.reply_count
+        self._set_duplicate_count(rank, position.resent_reply_count)
+
+    def _set_duplicate_count(self, rank: int, count: int) -> None:
+        self._duplicate_counts[rank] = count
+        if not count:
+            del self._duplicate_counts[rank]
+
+    def record_command(self, receivers: tuple[int, ...], command: RankCommand) -> None:
+        if type(command) in _UNCOUNTED_COMMANDS or not self._links:
+            return
+        if receivers is not self._receivers:
+            self._flush_commands()
+            self._receivers = receivers
+        self._pending_commands.append(command)
+        self._pending_count += 1
+        if self._pending_count % TRIM_INTERVAL_COMMAND_COUNT == 0:
+            counts = map(sub, self._confirmed_counts[1:], self._sent_counts[1:])
+            if len(receivers) < len(self._sent_counts):
+                counts = map([0, *counts].__getitem__, filter(None, receivers))
+            unconfirmed_count = self._pending_count - min(counts, default=self._pending_count)
+            _trim_commands(self._pending_commands, unconfirmed_count)
+
+    def _flush_commands(self) -> None:
+        commands, count = self._pending_commands, self._pending_count
+        self._pending_commands, self._pending_count = [], 0
+        for rank in self._receivers if count else ():
+            if link := self._links.get(rank):
+                self._sent_counts[rank] += count
+                link.commands += commands
+                self._drop_confirmed_commands(rank)
+
+    def _drop_confirmed_commands(self, rank: int) -> None:
+        unconfirmed_count = self._sent_counts[rank] - self._confirmed_counts[rank]
+        _trim_commands(self._links[rank].commands, unconfirmed_count)
+
+    def accept_reply(self, rank: int, reply: RankReply) -> bool:
         """Return False for a resent reply that must be dropped."""
         if type(reply) in _UNCOUNTED_REPLIES:
-            if type(reply) is RankHeartbeat and reply.command_count > self._confirmed_count:
-                self._confirmed_count = reply.command_count
+            if type(reply) is RankHeartbeat and reply.command_count > self._confirmed_counts[rank]:
+                self._confirmed_counts[rank] = reply.command_count
             return True
-        if self._duplicate_count:
-            self._duplicate_count -= 1
+        if rank in self._duplicate_counts:
+            self._set_duplicate_count(rank, self._duplicate_counts[rank] - 1)
             return False
-        self._reply_count += 1
+        self._reply_counts[rank] += 1
         return True
 
-    @staticmethod
-    def accept_replies(links: list["RankLink"], replies: MessageColumns[RankReply]) -> bool:
+    def accept_replies(self, ranks: list[int], replies: MessageColumns[RankReply]) -> bool:
         """Equals `accept_reply` for each, unless it returns False and changes nothing."""
+        confirmed_counts, reply_counts = self._confirmed_counts, self._reply_counts
         if type(replies.first) is RankHeartbeat:
-            for link, count in zip(links, replies.iter_values("command_count"), strict=True):
-                if count > link._confirmed_count:
-                    link._confirmed_count = count
+            for rank, count in zip(ranks, replies.iter_values("command_count"), strict=True):
+                if count > confirmed_counts[rank]:
+                    confirmed_counts[rank] = count
             return True
-        if type(replies.first) in _UNCOUNTED_REPLIES or any(map(_get_duplicate_count, links)):
+        may_be_resent = self._duplicate_counts and not self._duplicate_counts.keys().isdisjoint(
+            ranks
+        )
+        if may_be_resent or type(replies.first) in _UNCOUNTED_REPLIES:
             return False
-        for link in links:
-            link._reply_count += 1
+        for rank in ranks:
+            reply_counts[rank] += 1
         return True
 
     def is_continued_by(self, join: Join, leader: Address) -> bool:
-        """Return whether `join` is of the same process, which has followed no other leader."""
-        link = join.link
-        is_same_sequence = link.command_source == leader or link.command_count == self._first_count
-        return join.process_id == self.process_id and is_same_sequence
-
-    def is_outdated(self, position: LinkPosition) -> bool:
-        """Return whether a later connection has overtaken the one that states `position`."""
+        """Return whether `join` is of a linked process, which has followed no other leader."""
+        if (link := self._links.get(join.rank)) is None or link.process_id != join.process_id:
+            return False
+        position = join.link
         return (
-            position.command_count < self._confirmed_count
-            or position.reply_count < self._reply_count
+            position.command_source == leader or position.command_count == link.first_command_count
         )
 
-    def take_missed_commands(self, position: LinkPosition) -> list[RankCommand]:
+    def is_outdated(self, join: Join) -> bool:
+        """Return whether a later connection has overtaken that of `join`."""
+        return (
+            join.link.command_count < self._confirmed_counts[join.rank]
+            or join.link.reply_count < self._reply_counts[join.rank]
+        )
+
+    def take_missed_commands(self, join: Join) -> list[RankCommand]:
         """The caller sends and records them again."""
-        self._confirmed_count = min(position.command_count, self._sent_count)
-        self._drop_confirmed_commands()
-        missed, self._commands, self._sent_count = self._commands, [], self._confirmed_count
+        self._flush_commands()
+        rank, link = join.rank, self._links[join.rank]
+        self._confirmed_counts[rank] = min(join.link.command_count, self._sent_counts[rank])
+        self._drop_confirmed_commands(rank)
+        missed, link.commands = link.commands, []
+        self._sent_counts[rank] = self._confirmed_counts[rank]
         return missed
 
-    def resume_replies(self, position: LinkPosition) -> bool:
+    def resume_replies(self, join: Join) -> bool:
         """Return False if the resent replies leave a gap, which ends this link."""
-        missed_count = position.reply_count - self._reply_count
-        self._duplicate_count = position.resent_reply_count - missed_count
-        return self._duplicate_count >= 0
+        missed_count = join.link.reply_count - self._reply_counts[join.rank]
+        duplicate_count = join.link.resent_reply_count - missed_count
+        self._set_duplicate_count(join.rank, max(0, duplicate_count))
+        return duplicate_count >= 0
 
 
-class CommandLog:
-    """Passes commands to their links in batches, since one pass per command is a round's tenth."""
-
-    def __init__(self, links: Mapping[int, RankLink]) -> None:
-        self._links = links
-        self._receivers: tuple[int, ...] = ()
-        self._commands: list[RankCommand] = []
-
-    def record_command(self, receivers: tuple[int, ...], command: RankCommand) -> None:
-        if type(command) in _UNCOUNTED_COMMANDS:
-            return
-        if receivers is not self._receivers or len(self._commands) >= MAX_LOGGED_COMMAND_COUNT:
-            self.update_links()
-            self._receivers = receivers
-        self._commands.append(command)
-
-    def update_links(self) -> None:
-        """Call this before a link is replaced, or its commands are read."""
-        commands, self._commands = self._commands, []
-        for link in filter(None, map(self._links.get, self._receivers if commands else ())):
-            link.record_commands(commands)
+def _trim_commands(commands: list[RankCommand], kept_count: int) -> None:
+    del commands[: max(0, len(commands) - max(0, kept_count))]

@@ -20,7 +20,7 @@ from epochfence.group.context import (
 )
 from epochfence.group.heal import HealDriver
 from epochfence.group.inputs import GroupInputs
-from epochfence.group.links import CommandLog, RankLink
+from epochfence.group.links import RankLinks
 from epochfence.group.ranks import RankTable
 from epochfence.group.session import LeaderIdentity, ServiceSession
 from epochfence.group.steps import StepDriver
@@ -76,9 +76,7 @@ class GroupMachine:
         )
         self.ranks = RankTable(identity.group, identity.group_size)
         self._address = identity.address
-        self._links: dict[int, RankLink] = {}
-        """Of the ranks above 0, lost ones included."""
-        self._command_log = CommandLog(self._links)
+        self._links = RankLinks(identity.group_size)
         self._inputs = GroupInputs(self.context)
         self.role: StepDriver | HealDriver | None = None
         self.is_released = False
@@ -137,7 +135,7 @@ class GroupMachine:
         for effect in effects:
             if type(effect) is SendToRanks:
                 self.ranks.record_command(effect.ranks, effect.command)
-                self._command_log.record_command(effect.ranks, effect.command)
+                self._links.record_command(effect.ranks, effect.command)
         return effects
 
     def _set_time(self, now: float) -> None:
@@ -172,27 +170,25 @@ class GroupMachine:
         self._set_time(now)
         if refusal := self.ranks.check_join(join, self.service.get_job_id(), now):
             return refusal
-        self._command_log.update_links()
-        link, cause = self._links.get(join.rank), "was restarted"
-        is_same_process = link and self.ranks.find_process_id(join.rank) == join.process_id
+        links, cause = self._links, "was restarted"
+        is_same_process = join.rank and self.ranks.find_process_id(join.rank) == join.process_id
         if is_same_process and self.ranks.is_complete:
             self._run_deferred_work()
-        if link and not link.is_continued_by(join, self._address):
-            link = None
-        if link.is_outdated(join.link) if link else join.link.is_direct:
+        is_continued = links.is_continued_by(join, self._address)
+        if links.is_outdated(join) if is_continued else join.link.is_direct:
             return Refusal(f"the connection of rank {join.rank} is outdated", is_retryable=True)
-        if link:
+        if is_continued:
             # A lost rank gets them too, since its program must see the steps of its siblings.
-            missed = link.take_missed_commands(join.link)
+            missed = links.take_missed_commands(join)
             self.context.effects[:0] = [SendToRanks((join.rank,), command) for command in missed]
-            if self.ranks.find_process_id(join.rank) is not None and link.resume_replies(join.link):
+            if self.ranks.find_process_id(join.rank) is not None and links.resume_replies(join):
                 self.ranks.record_message(join.rank, join, now)
                 self._ping = (-math.inf, None)  # The next Ping ends the rank's stall.
                 return None
             cause = "its replies were lost with its connection"
         self.handle_rank_lost(join.rank, cause, now)
         if join.rank:
-            self._links[join.rank] = RankLink(join)
+            links.add_link(join)
         self.ranks.add_rank(join, now)
         self._release_repeating_ranks()
         self.context.knows_saved_step |= join.description.knows_saved_step
@@ -458,7 +454,7 @@ class GroupMachine:
 
     def handle_rank_message(self, rank: int, reply: ranks.RankReply, now: float) -> None:
         self._set_time(now)
-        if (link := self._links.get(rank)) and not link.accept_reply(reply):
+        if rank and not self._links.accept_reply(rank, reply):
             return
         if self._are_ranks_changed and type(reply) not in _MERGED_REPLIES:
             self._run_deferred_work()
@@ -471,8 +467,7 @@ class GroupMachine:
         """Equals `handle_rank_message` for each, but is faster. `senders` are joined, and not 0."""
         self._set_time(now)
         is_frequent = type(replies.first) in _FREQUENT_REPLIES and not self._are_ranks_changed
-        links = [*map(self._links.__getitem__, senders)] if is_frequent else []
-        if not (links and RankLink.accept_replies(links, replies)):
+        if not (is_frequent and self._links.accept_replies(senders, replies)):
             for rank, reply in zip(senders, replies.list_messages(), strict=True):
                 self.handle_rank_message(rank, reply, now)
             return
@@ -623,9 +618,8 @@ class GroupMachine:
         # So may that of a rank which had no connection to this leader, and has left by itself.
         is_close = self._leave is not None and not (self._leave.is_drain or release.is_drain)
         later = self.ranks.list_later_ranks() if is_close else []
-        self.released_process_ids = tuple(
-            link.process_id for rank, link in self._links.items() if rank not in later
-        )
+        process_ids = self._links.get_process_ids()
+        self.released_process_ids = tuple(process_ids[r] for r in process_ids if r not in later)
         # A rank that was restarted after the loop cannot heal, since the others run no more tasks.
         late = [rank for rank in self.ranks.list_unhealed_ranks() if is_close and rank not in later]
         for rank in late:

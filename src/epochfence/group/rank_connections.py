@@ -269,7 +269,7 @@ class RankConnections:
         for rank in self._direct_ranks:
             self._move_rank(rank, now)
         # Two ticks have a read of all sockets between them, so this leader's delay recalls nobody.
-        silent = set(self._machine.ranks.list_silent_ranks(now - RECALL_SILENCE_SECONDS))
+        silent = set(self._machine.ranks.activity.list_silent_ranks(now - RECALL_SILENCE_SECONDS))
         silent = (silent & self._moves.keys()) - self._direct_ranks
         due, self._silent_ranks = (silent & self._silent_ranks) - self._recalled_ranks, silent
         for rank in sorted(due)[: MAX_RECALL_COUNT - len(self._recalled_ranks)]:

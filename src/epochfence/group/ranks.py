@@ -1,9 +1,10 @@
 """The leader's table of its group's rank processes."""
 
 from collections.abc import Set
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any
 
+from epochfence.group.activity import HeartbeatSummary, RankActivity
 from epochfence.protocol.columns import MessageColumns
 from epochfence.protocol.rank_messages import (
     Computed,
@@ -18,48 +19,20 @@ from epochfence.protocol.rank_messages import (
     SetFinalStep,
     WarmupCompared,
 )
-from epochfence.protocol.records import NO_STEP, HealProgress
+from epochfence.protocol.records import NO_STEP
 from epochfence.protocol.service_messages import KeepAlive, Leave, Refusal
 
 REPLACEMENT_SILENCE_SECONDS = 1.0
+_IDLE_REPLIES = frozenset((Computed, Reduced, RankPosition, WarmupCompared))
 
 
 @dataclass(slots=True)
 class _Rank:
     join: Join
     final_step: int
-    heard_at: float
-    gradient_layout: str
-    idle_at: float
-    """When it last was not in the program's code, or finished a piece of it."""
-    heartbeat_at: float
-    interrupted_seconds: float = 0.0
-    """The pauses and GIL holds by which `idle_at` has been moved."""
-    heartbeat: RankHeartbeat = field(default_factory=RankHeartbeat)
-    extended_until: float = 0.0
-    is_gil_held: bool = False
     has_closed: bool = False
     has_entered_epoch: bool = False
     has_finished: bool = False
-
-    def mark_idle(self, now: float) -> None:
-        self.idle_at, self.interrupted_seconds = now, 0.0
-
-    def record_heartbeat(self, heartbeat: RankHeartbeat, now: float) -> None:
-        self.heartbeat = heartbeat
-        if heartbeat.extension_seconds or self.extended_until > now:
-            self.extended_until = now + heartbeat.extension_seconds
-        if heartbeat.is_blocked:
-            self.idle_at, self.interrupted_seconds = now, 0.0
-        elif self.is_gil_held:
-            self.subtract_interruption(now)
-        self.heartbeat_at, self.is_gil_held = now, False
-
-    def subtract_interruption(self, now: float) -> None:
-        """The time since the last heartbeat was a pause or a GIL hold, which is no progress."""
-        seconds = now - max(self.idle_at, self.heartbeat_at)
-        self.idle_at, self.heartbeat_at = self.idle_at + seconds, now
-        self.interrupted_seconds += seconds
 
     @property
     def stage(self) -> str:
@@ -74,39 +47,13 @@ class _Rank:
         return self.final_step != other.final_step or self.final_step == NO_STEP
 
 
-@dataclass(frozen=True, slots=True)
-class HeartbeatSummary:
-    is_blocked: bool
-    silent_rank: int | None
-    extension_seconds: float
-    unreachable: tuple[int, ...]
-    heal_progress: HealProgress | None
-    busy_seconds: float
-    is_gil_held: bool
-    is_receiving: bool
-    warning: str
-    interrupted_seconds: float
-    busy_rank: int | None
-
-
-def _merge_progress(parts: list[HealProgress]) -> HealProgress:
-    return HealProgress(
-        min(part.step for part in parts),
-        sum(part.total_bytes for part in parts),
-        sum(part.verified_bytes for part in parts),
-        sum(part.received_bytes for part in parts),
-        sum(part.update_bytes for part in parts),
-        sum(part.rejected_chunk_count for part in parts),
-        next((part.missing for part in parts if part.missing), ""),
-        max(part.avoidable_hold_seconds for part in parts),
-    )
-
-
 class RankTable:
     def __init__(self, group: int, group_size: int) -> None:
         self._group = group
         self._group_size = group_size
         self._ranks: dict[int, _Rank] = {}
+        self.activity = RankActivity(group_size, self._ranks.keys())
+        self._gradient_layouts = [""] * group_size
         self._leaving: _Rank | None = None
         self._job_ids: dict[int, str] = {}
         self._closed_ranks: set[int] = set()
@@ -122,9 +69,6 @@ class RankTable:
 
     def get_missing(self) -> list[int]:
         return [rank for rank in range(self._group_size) if rank not in self._ranks]
-
-    def list_silent_ranks(self, since: float) -> list[int]:
-        return [rank for rank, entry in self._ranks.items() if entry.heard_at < since]
 
     def get_joins(self) -> list[Join]:
         return [self._ranks[rank].join for rank in self.get_ranks()]
@@ -207,7 +151,7 @@ class RankTable:
 
     def get_gradient_layouts(self) -> tuple[str, ...]:
         """Return an empty tuple until every rank has computed."""
-        layouts = tuple(self._ranks[rank].gradient_layout for rank in self.get_ranks())
+        layouts = tuple(map(self._gradient_layouts.__getitem__, self.get_ranks()))
         return layouts if all(layouts) else ()
 
     def check_join(self, join: Join, job_id: str | None, now: float) -> Refusal | None:
@@ -222,22 +166,24 @@ class RankTable:
             return Refusal(
                 f"the data directory of {name} is of job {join.description.job_id}, not {job_id}"
             )
-        current = self._ranks.get(join.rank)
+        current, heard_at = self._ranks.get(join.rank), self.activity.heard_at[join.rank]
         if (
             current is not None
             and current.join.process_id != join.process_id
-            and (join.rank == 0 or now - current.heard_at < REPLACEMENT_SILENCE_SECONDS)
+            and (join.rank == 0 or now - heard_at < REPLACEMENT_SILENCE_SECONDS)
         ):
             return Refusal(f"duplicate process: another live process is {name}", is_retryable=True)
         return None
 
     def add_rank(self, join: Join, now: float) -> None:
         description = join.description
-        entry = _Rank(join, description.final_step, now, description.gradient_layout, now, now)
+        entry = _Rank(join, description.final_step)
         entry.has_entered_epoch = description.epoch_number > 0
         entry.has_finished = description.has_finished
         self.remove_rank(join.rank)
         self._ranks[join.rank] = entry
+        self._gradient_layouts[join.rank] = description.gradient_layout
+        self.activity.reset_rank(join.rank, now)
         if description.job_id:
             self._job_ids[join.rank] = description.job_id
 
@@ -254,77 +200,46 @@ class RankTable:
         return self._ranks.pop(rank, None) is not None
 
     def reset_silence_timers(self, now: float) -> None:
-        for rank in self._ranks.values():
-            rank.heard_at = now
-            rank.subtract_interruption(now)
+        self.activity.reset_silence_timers(now)
 
     def record_step_messages(
         self, ranks: list[int], messages: MessageColumns[Any], now: float
     ) -> None:
         """Like `record_message` for joined ranks, and for a type that every step has."""
-        entries, message_type = map(self._ranks.__getitem__, ranks), type(messages.first)
+        message_type = type(messages.first)
         if message_type is RankHeartbeat:
-            for entry, message in zip(entries, messages.list_messages(), strict=True):
-                entry.heard_at = now
-                entry.record_heartbeat(message, now)
-        elif message_type is Computed:
-            for entry, layout in zip(entries, messages.iter_values("gradient_layout"), strict=True):
-                entry.heard_at = entry.idle_at = now
-                entry.gradient_layout, entry.interrupted_seconds = layout, 0.0
-        elif message_type is Reduced:
-            for entry in entries:
-                entry.heard_at, entry.idle_at, entry.interrupted_seconds = now, now, 0.0
+            self.activity.record_heartbeats(ranks, messages, now)
+        elif message_type in _IDLE_REPLIES:
+            self.activity.mark_idle(ranks, now)
         else:
-            for entry in entries:
-                entry.heard_at = now
+            self.activity.mark_heard(ranks, now)
+        if message_type is Computed:
+            layouts = self._gradient_layouts
+            for rank, layout in zip(ranks, messages.iter_values("gradient_layout"), strict=True):
+                layouts[rank] = layout
 
     def record_message(self, rank: int, message: RankReply, now: float) -> None:
-        entry = self._ranks.get(rank)
+        entry, activity = self._ranks.get(rank), self.activity
         if entry is None:
             return
         if type(message) is KeepAlive and message.process_id != entry.join.process_id:
             return
-        entry.heard_at = now
+        activity.heard_at[rank] = now
         if type(message) is RankHeartbeat:
-            entry.record_heartbeat(message, now)
+            activity.record_heartbeats((rank,), MessageColumns(message, 1, {}), now)
         elif type(message) is KeepAlive:
-            entry.is_gil_held = True
-        elif type(message) is Computed:
-            entry.gradient_layout = message.gradient_layout
-            entry.mark_idle(now)
-        elif type(message) in (Reduced, RankPosition, WarmupCompared):
-            entry.mark_idle(now)
+            activity.mark_gil_held(rank)
+        elif type(message) in _IDLE_REPLIES:
+            activity.mark_idle((rank,), now)
+            if type(message) is Computed:
+                self._gradient_layouts[rank] = message.gradient_layout
         elif type(message) is Leave and not message.can_step:
             entry.has_closed = True
             self._closed_ranks.add(rank)
         elif type(message) is SetFinalStep and message.final_step != entry.final_step:
             # The work before or between `iter_steps` calls is no part of the next step.
             entry.final_step, self._distinct_replicas = message.final_step, None
-            entry.mark_idle(now)
+            activity.mark_idle((rank,), now)
 
     def summarize_heartbeats(self, now: float, silence_seconds: float) -> HeartbeatSummary:
-        entries = self._ranks.values()
-        heartbeats = [entry.heartbeat for entry in entries]
-        progress = [heartbeat.heal_progress for heartbeat in heartbeats if heartbeat.heal_progress]
-        # A silent rank is not known to be busy, or to receive data.
-        heard = [entry for entry in entries if now - entry.heard_at <= silence_seconds]
-        idle_at = min((entry.idle_at for entry in heard), default=now)
-        # Ranks wait for each other, so the extension of one covers all.
-        extended_until = max((entry.extended_until for entry in entries), default=0.0)
-        busy_since = max(idle_at, extended_until)
-        started_at = min((e.idle_at - e.interrupted_seconds for e in heard), default=now)
-        busy_ranks = [entry.join.rank for entry in heard if entry.idle_at < (idle_at + now) / 2]
-        receiving = {entry.heartbeat.is_receiving for entry in heard} - {None}
-        return HeartbeatSummary(
-            all(heartbeat.is_blocked for heartbeat in heartbeats),
-            next((e.join.rank for e in entries if now - e.heard_at > silence_seconds), None),
-            max([0.0, *(entry.extended_until - now for entry in entries)]),
-            tuple(sorted({group for heartbeat in heartbeats for group in heartbeat.unreachable})),
-            _merge_progress(progress) if progress else None,
-            max(0.0, now - busy_since),
-            any(entry.is_gil_held for entry in entries),
-            receiving == {True},
-            max((heartbeat.warning for heartbeat in heartbeats), default=""),
-            busy_since - max(started_at, extended_until),
-            busy_ranks[0] if len(busy_ranks) == 1 else None,
-        )
+        return self.activity.summarize_heartbeats(now, silence_seconds)

@@ -541,15 +541,22 @@ class StepDriver:
             sources = select_sources(others, self._offers, rank)
             context.send_command(rank, ranks.FetchUpdate(self._reduced.request_id, value, sources))
 
+    def _find_gradient(self, request_id: int) -> Gradient | None:
+        for gradient in (self._next_gradient, self._gradient):
+            if gradient and gradient.computed.request_id == request_id:
+                return gradient
+        return None
+
     def add_early_replies(self, senders: list[int], replies: MessageColumns[Any]) -> bool:
         """Record replies of one type, and return True, if all are current and none is the last."""
         gather: Gather[Any] | None = None
         match replies.first:
-            case ranks.Computed(request_id):
-                gathers = (g.computed for g in (self._next_gradient, self._gradient) if g)
-                gather = next((each for each in gathers if each.request_id == request_id), None)
-            case ranks.StateVerified(is_intact=True) if self._gradient and not replies.varying:
-                gather = self._gradient.verified
+            case ranks.Computed(request_id) if gradient := self._find_gradient(request_id):
+                gather = gradient.computed
+            case ranks.StateVerified(request_id, True) if gradient := self._find_gradient(
+                request_id
+            ):
+                gather = None if replies.varying else gradient.verified
             case ranks.Reduced() if self.is_reducing:
                 gather = self._reduced
             case ranks.Applied():
@@ -582,8 +589,8 @@ class StepDriver:
 
     def handle_reply(self, rank: int, reply: ranks.RankReply) -> None:
         match reply:
-            case ranks.StateVerified() if self._gradient:
-                self._gradient.verified.add_reply(rank, reply.request_id, reply)
+            case ranks.StateVerified() if gradient := self._find_gradient(reply.request_id):
+                gradient.verified.add_reply(rank, reply.request_id, reply)
             case ranks.ReduceError() if self._reduced and self.is_reducing:
                 if (
                     reply.request_id == self._reduced.request_id

@@ -5,9 +5,11 @@ after a retransmission timeout.
 """
 
 import zlib
+from collections import deque
 from collections.abc import Iterable
 from functools import lru_cache
 from itertools import accumulate, islice, pairwise
+from typing import Generic, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -20,6 +22,7 @@ from epochfence.protocol.records import (
     Message,
     RestorePoints,
     ScheduleRevision,
+    Snapshot,
     StepValue,
 )
 from epochfence.protocol.service_messages import (
@@ -37,12 +40,17 @@ from epochfence.transport.framing import MAX_FRAME_BYTES, encode_payload
 MIN_PACKED_ADDRESS_COUNT = 256
 MIN_PACKED_GROUP_COUNT = 16
 MIN_PACKED_RANK_COUNT = 8
+MIN_PACKED_COMMIT_RANK_COUNT = 256
+RECENT_RECORD_COUNT = 4
+RecordT = TypeVar("RecordT", StepValue, Snapshot)
 
 
 class PackedDirective(Message, frozen=True):
     directive: Directive
-    addresses: bytes
+    addresses: bytes = b""
     """The compressed columns of `directive.addresses`, in which a machine's ranks share a host."""
+    commit_records: tuple[bytes, bytes] | None = None
+    """The commit's value and checkpoint. A leader mostly knows both, and then decodes neither."""
 
 
 class PackedReport(Message, frozen=True):
@@ -64,13 +72,41 @@ _Records = tuple[
     EpochRecord | None, tuple[EpochRecord, ...], ScheduleRevision | None, RestorePoints
 ]
 _records_decoder = msgspec.msgpack.Decoder(_Records)
-_value_decoder = msgspec.msgpack.Decoder(StepValue)
-_EMPTY_VALUE = StepValue(0, (), ())
+_EMPTY_VALUE, _EMPTY_SNAPSHOT = StepValue(0, (), ()), Snapshot(0, ())
 _columns_decoder = msgspec.msgpack.Decoder(tuple[dict[int, int], list[str], list[int]])
 _Deltas = list[int]
 _decoder = msgspec.msgpack.Decoder(
     tuple[Propose, _Deltas, _Deltas, _Deltas, list[tuple[_Deltas, _Deltas]]]
 )
+
+
+class _RecordCodec(Generic[RecordT]):
+    """It keeps the last records that have a checksum per rank, with their bytes."""
+
+    def __init__(self, record_type: type[RecordT]) -> None:
+        self._decoder: msgspec.msgpack.Decoder[RecordT] = msgspec.msgpack.Decoder(record_type)
+        self._recent: deque[tuple[bytes, RecordT]] = deque(maxlen=RECENT_RECORD_COUNT)
+
+    def encode_record(self, record: RecordT) -> bytes:
+        for known_data, known in self._recent.copy():  # Another thread may append.
+            if known is record:
+                return known_data
+        self._recent.appendleft((data := encode_payload(record), record))
+        return data
+
+    def decode_record(self, data: bytes) -> RecordT:
+        """Raises ProtocolError."""
+        for known_data, known in self._recent.copy():
+            if known_data == data:
+                return known
+        try:
+            self._recent.appendleft((data, record := self._decoder.decode(data)))
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise ProtocolError(f"packed checksums are invalid: {error}") from error
+        return record
+
+
+_values, _snapshots = _RecordCodec(StepValue), _RecordCodec(Snapshot)
 
 
 def _encode_deltas(values: Iterable[int]) -> _Deltas:
@@ -118,23 +154,42 @@ def pack_for_leader(message: FromService) -> FromServiceWire:
     """Return the wire form of a message to leaders."""
     if type(message) is Propose:
         return pack_proposal(message)
-    if type(message) is not Directive or not (directory := message.addresses):
+    if type(message) is not Directive:
         return message
+    directive, address_data, commit_records = message, b"", None
+    if (commit := message.commit) and len(commit.value.checksums) >= MIN_PACKED_COMMIT_RANK_COUNT:
+        value, checkpoint = commit.value, commit.checkpoint
+        commit_records = (_values.encode_record(value), _snapshots.encode_record(checkpoint))
+        commit = replace(commit, value=_EMPTY_VALUE, checkpoint=_EMPTY_SNAPSHOT)
+        directive = replace(directive, commit=commit)
+    directory = message.addresses or {}
     addresses = [address for group in directory.values() for address in group]
-    if len(addresses) < MIN_PACKED_ADDRESS_COUNT:
-        return message
-    columns = (
-        {group: len(ranks) for group, ranks in directory.items()},
-        [address.host for address in addresses],
-        [address.port for address in addresses],
+    if len(addresses) >= MIN_PACKED_ADDRESS_COUNT:
+        columns = (
+            {group: len(ranks) for group, ranks in directory.items()},
+            [address.host for address in addresses],
+            [address.port for address in addresses],
+        )
+        directive = replace(directive, addresses=None)
+        address_data = zlib.compress(encode_payload(columns))
+    return (
+        message
+        if directive is message
+        else PackedDirective(directive, address_data, commit_records)
     )
-    return PackedDirective(replace(message, addresses=None), zlib.compress(encode_payload(columns)))
 
 
 def unpack_message(packed: PackedProposal | PackedDirective) -> Propose | Directive:
     """Raises ProtocolError."""
     if isinstance(packed, PackedProposal):
         return unpack_proposal(packed)
+    directive = packed.directive
+    if packed.commit_records and (commit := directive.commit):
+        value = _values.decode_record(packed.commit_records[0])
+        checkpoint = _snapshots.decode_record(packed.commit_records[1])
+        directive = replace(directive, commit=replace(commit, value=value, checkpoint=checkpoint))
+    if not packed.addresses:
+        return directive
     try:
         payload = zlib.decompressobj().decompress(packed.addresses, MAX_FRAME_BYTES)
         rank_counts, hosts, ports = _columns_decoder.decode(payload)
@@ -144,7 +199,7 @@ def unpack_message(packed: PackedProposal | PackedDirective) -> Propose | Direct
         directory = {group: tuple(islice(addresses, count)) for group, count in rank_counts.items()}
     except (zlib.error, msgspec.DecodeError, ValueError) as error:
         raise ProtocolError(f"packed directive is invalid: {error}") from error
-    return replace(packed.directive, addresses=directory)
+    return replace(directive, addresses=directory)
 
 
 def pack_for_service(message: ToService) -> ToServiceWire:
@@ -153,7 +208,9 @@ def pack_for_service(message: ToService) -> ToServiceWire:
         value = message.acknowledgement.value
         if len(value.checksums) < MIN_PACKED_RANK_COUNT:
             return message
-        return PackedAcknowledge(_replace_value(message, _EMPTY_VALUE), encode_payload(value))
+        return PackedAcknowledge(
+            _replace_value(message, _EMPTY_VALUE), _values.encode_record(value)
+        )
     report = message.report if type(message) is Vote else message
     if type(report) is not Report:
         return message
@@ -173,17 +230,9 @@ def _replace_value(message: Acknowledge, value: StepValue) -> Acknowledge:
     return replace(message, acknowledgement=replace(message.acknowledgement, value=value))
 
 
-@lru_cache(4)
-def _decode_value(data: bytes) -> StepValue:
-    try:
-        return _value_decoder.decode(data)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise ProtocolError(f"packed acknowledgement is invalid: {error}") from error
-
-
 def unpack_acknowledgement(packed: PackedAcknowledge) -> Acknowledge:
     """Raises ProtocolError."""
-    return _replace_value(packed.message, _decode_value(packed.value))
+    return _replace_value(packed.message, _values.decode_record(packed.value))
 
 
 def _replace_records(report: Report, records: _Records) -> Report:

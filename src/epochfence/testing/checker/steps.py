@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from itertools import accumulate, pairwise
 
 from epochfence.testing.checker.completeness import report_missing_record
-from epochfence.testing.checker.evidence import Application, Commit, Epoch, Evidence, Member
+from epochfence.testing.checker.evidence import Commit, Epoch, Evidence, Member
 from epochfence.testing.checker.messages import Stripe
 from epochfence.testing.checker.report import PROMISE_TITLES, Promise
 
