@@ -56,9 +56,10 @@ def decode_columns(
 ) -> MessageColumns[MessageT]:
     """Raises ProtocolError."""
     varying: dict[str, list[Any]] = {}
+    message_type: Any = type(first)
     try:
         for name, data in columns.items():
-            varying[name] = values = _create_decoders(type(first))[name].decode(data)
+            varying[name] = values = _create_decoders(message_type)[name].decode(data)
             if len(values) != count:
                 raise ValueError(f"column {name} has {len(values)} values, expected {count}")
     except (KeyError, TypeError, ValueError, RecursionError, msgspec.DecodeError) as error:

@@ -91,7 +91,7 @@ class _RecordCodec(Generic[RecordT]):
         for known_data, known in self._recent.copy():  # Another thread may append.
             if known is record:
                 return known_data
-        self._recent.appendleft((data := encode_payload(record), record))
+        self._recent.append((data := encode_payload(record), record))
         return data
 
     def decode_record(self, data: bytes) -> RecordT:
@@ -100,7 +100,7 @@ class _RecordCodec(Generic[RecordT]):
             if known_data == data:
                 return known
         try:
-            self._recent.appendleft((data, record := self._decoder.decode(data)))
+            self._recent.append((data, record := self._decoder.decode(data)))
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise ProtocolError(f"packed checksums are invalid: {error}") from error
         return record

@@ -43,7 +43,7 @@ def _select_batch_counts(seed: int, count: int) -> str:
 class Job:
     def __init__(self, world: World) -> None:
         self.world, random = world, world.random
-        group_counts = (1, 2, 3, 3, 3, 4, 4, 5, 5, 6, 7)
+        group_counts: tuple[int, ...] = (1, 2, 3, 3, 3, 4, 4, 5, 5, 6, 7)
         if world.seed in SERVICE_AGGREGATOR_SEEDS:
             group_counts = (3, 4, 5, 6, 7)
         if has_many_groups := world.seed in MANY_GROUP_SEEDS:
