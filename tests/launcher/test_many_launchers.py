@@ -11,6 +11,7 @@ from epochfence.launcher import rendezvous
 from epochfence.launcher.backoff import MAX_DELAY_SECONDS, ConnectionBackoff
 from epochfence.launcher.rendezvous import EndRound, FinishRound, LauncherState, StartRound
 from epochfence.protocol.records import Address
+from epochfence.protocol.status import get_refresh_seconds
 from epochfence.transport.tcp_progress import count_queued_connections
 
 LAUNCHER_COUNT = 256
@@ -65,7 +66,7 @@ def test_launchers_that_reconnect_later_get_the_notice_of_their_round(group, fie
 @pytest.mark.parametrize(("group_count", "max_seconds"), [(3, 0.5), (2048, MAX_DELAY_SECONDS)])
 def test_only_slow_failures_lengthen_the_delay(group_count, max_seconds):
     backoff = ConnectionBackoff()
-    backoff.set_group_count(group_count)
+    backoff.set_refresh_seconds(get_refresh_seconds(group_count))
     for _ in range(10):
         backoff.record_attempt(2.0, is_successful=False)
     assert backoff.get_delay_limit() == max_seconds

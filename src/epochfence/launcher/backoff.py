@@ -6,13 +6,16 @@ import socket
 import time
 
 from epochfence.protocol.records import Address
-from epochfence.protocol.status import get_refresh_seconds
 from epochfence.transport.credentials import Token
-from epochfence.transport.handshake import Channel
+from epochfence.transport.handshake import HANDSHAKE_TIMEOUT_SECONDS, Channel
 from epochfence.transport.sockets import connect_async
 
 SLOW_CONNECT_SECONDS = 1.0
 MAX_DELAY_SECONDS = 20.0
+MAX_SMALL_JOB_REFRESH_SECONDS = 2.0
+QUEUE_TIMEOUT_SECONDS = 30.0
+"""A launcher of a large job stays in the service's accept queue for this long. The service also
+pays for an abandoned handshake, so with a shorter timeout it completes almost none."""
 
 
 class ConnectionBackoff:
@@ -21,10 +24,12 @@ class ConnectionBackoff:
     def __init__(self) -> None:
         self._slow_failure_count = 0
         self._max_delay_seconds = MAX_DELAY_SECONDS
+        self.may_be_large_job = True
 
-    def set_group_count(self, group_count: int) -> None:
+    def set_refresh_seconds(self, seconds: float) -> None:
         """A small job cannot overload its service, so its delays stay short."""
-        self._max_delay_seconds = min(2 * get_refresh_seconds(group_count), MAX_DELAY_SECONDS)
+        self._max_delay_seconds = min(2 * seconds, MAX_DELAY_SECONDS)
+        self.may_be_large_job = seconds > MAX_SMALL_JOB_REFRESH_SECONDS
 
     def record_attempt(self, seconds: float, *, is_successful: bool) -> None:
         if seconds < SLOW_CONNECT_SECONDS:
@@ -45,8 +50,9 @@ class ConnectionBackoff:
     ) -> socket.socket:
         """Call `connect_async`, and record how long the service took."""
         started_at, connected = time.monotonic(), None
+        timeout = QUEUE_TIMEOUT_SECONDS if self.may_be_large_job else HANDSHAKE_TIMEOUT_SECONDS
         try:
-            connected = await connect_async(address, channel, token)
+            connected = await connect_async(address, channel, token, timeout)
             return connected
         finally:
             self.record_attempt(time.monotonic() - started_at, is_successful=connected is not None)

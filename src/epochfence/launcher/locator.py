@@ -96,8 +96,8 @@ class ServiceLocator:
                 return
         raise create_wrong_port_error("; ".join(failures))
 
-    async def locate_service(self) -> None:
-        """Update `address`. It stays if no service answers."""
+    async def locate_service(self, skipped: Address | None = None) -> None:
+        """Update `address`. It stays if no service answers. `skipped` is not asked."""
         if len(self.known.get_addresses()) == 1:
             return
         answers: dict[Address, ServiceInfo] = {}
@@ -114,7 +114,7 @@ class ServiceLocator:
 
         try:
             while not any(info.is_working for info in answers.values()):
-                for address in set(self.known.get_addresses()) - tasks.keys():
+                for address in set(self.known.get_addresses()) - tasks.keys() - {skipped}:
                     tasks[address] = asyncio.create_task(query_service(address))
                 if not (pending := [task for task in tasks.values() if not task.done()]):
                     break

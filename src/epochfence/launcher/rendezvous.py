@@ -30,6 +30,7 @@ from epochfence.transport.sockets import enable_keepalive
 logger = logging.getLogger(__name__)
 RECONNECT_SECONDS = 0.3
 RECONNECT_SPREAD_SECONDS_PER_GROUP = 0.05
+RECONNECT_SPREAD_SECONDS_PER_LAUNCHER = 0.005
 MAX_RECONNECT_SPREAD_SECONDS = 5.0
 
 
@@ -269,6 +270,7 @@ class RendezvousClient:
     async def _spread_reconnection(self) -> None:
         """Let the members of a large job reach a restarted service first, while the round runs."""
         spread = RECONNECT_SPREAD_SECONDS_PER_GROUP * self._state.group
+        spread += RECONNECT_SPREAD_SECONDS_PER_LAUNCHER * self._state.count
         deadline = time.monotonic() + random.uniform(0, min(spread, MAX_RECONNECT_SPREAD_SECONDS))
         while self._state.round_id is not None and not self._state.is_stopping:
             if (remaining_seconds := deadline - time.monotonic()) <= 0:

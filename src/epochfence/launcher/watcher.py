@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from epochfence.errors import RefusedError, WrongPortError
 from epochfence.group.dialer import get_refusal_timeout
+from epochfence.launcher.backoff import QUEUE_TIMEOUT_SECONDS
 from epochfence.launcher.locator import ServiceLocator
 from epochfence.launcher.runs import RunTracker, count_left_runs
 from epochfence.protocol.member_settings import get_default_directory
@@ -38,6 +39,11 @@ WARNING_SECONDS = 10.0
 RECORD_READ_TIMEOUT_SECONDS = 10.0
 LOCATE_SECONDS_PER_GROUP = 0.02
 """In a stall, launchers look for another service at this interval, or else with each status."""
+LOCATES_PER_SECOND = 400
+
+
+def _get_refresh_seconds(status: LauncherStatus) -> float:
+    return get_refresh_seconds(status.group_count, status.launcher_count)
 
 
 class StatusWatcher:
@@ -67,7 +73,7 @@ class StatusWatcher:
 
     @property
     def refresh_seconds(self) -> float:
-        return get_refresh_seconds(self.status.group_count if self.status else 0)
+        return _get_refresh_seconds(self.status) if self.status else get_refresh_seconds(0)
 
     @property
     def is_job_stalled(self) -> bool:
@@ -157,15 +163,41 @@ class StatusWatcher:
     async def refresh_status(self) -> None:
         address, status = self.locator.address, await self._request_status()
         if status is None or status.stall_kind:
-            await self.locator.locate_service()
-            if self.locator.address != address:
-                await self._request_status()
+            await self._request_other_status(address)
 
-    async def _request_status(self) -> LauncherStatus | None:
+    async def _request_other_status(
+        self, address: Address | None, *, is_skipped: bool = False
+    ) -> None:
+        await self.locator.locate_service(address if is_skipped else None)
+        if self.locator.address != address:
+            await self._request_status()
+
+    async def _wait_in_queue(self) -> None:
+        """Like `refresh_status`, but it keeps a request that an overloaded service may answer."""
+        address, requested_at = self.locator.address, self.requested_at
+        request = asyncio.create_task(self._request_status(QUEUE_TIMEOUT_SECONDS))
+        try:
+            if (await asyncio.wait([request], timeout=REQUEST_TIMEOUT_SECONDS))[0]:
+                if (status := request.result()) is None or status.stall_kind:
+                    await self._request_other_status(address)
+                return
+            await self._request_other_status(address, is_skipped=True)
+            is_needed = self.requested_at == requested_at and self.locator.backoff.may_be_large_job
+            if is_needed and self.status is None:
+                self._log_wait()
+            if (is_needed or request.done()) and await request:
+                self.locator.address = address
+        finally:
+            request.cancel()
+
+    def _log_wait(self) -> None:
+        logger.warning("waiting for the quorum service at %s", ",".join(map(str, self.quorum)))
+
+    async def _request_status(self, timeout: float | None = None) -> LauncherStatus | None:
         requested_at, backoff = time.monotonic(), self.locator.backoff
         # With thousands of launchers, a short timeout would waste each completed handshake.
-        may_be_large = self.status is None or self.refresh_seconds > REQUEST_TIMEOUT_SECONDS
-        timeout = REQUEST_TIMEOUT_SECONDS + may_be_large * backoff.get_delay_limit()
+        may_be_large = backoff.may_be_large_job
+        timeout = timeout or REQUEST_TIMEOUT_SECONDS + may_be_large * backoff.get_delay_limit()
         try:
             answer = await self.send_command(Subscribe(self._groups), timeout)
         except RefusedError as error:
@@ -204,13 +236,14 @@ class StatusWatcher:
             # Groups must start in order to vote. A standby that knows no job reports one group.
             if self.status is None and (answer.job_id or answer.group_count > 1):
                 self._standby_status = answer
+                self.locator.backoff.set_refresh_seconds(_get_refresh_seconds(answer))
         elif requested_at > self.requested_at:
             if answer.standbys != (self.status.standbys if self.status else ()):
                 logger.info(
                     "standbys of the quorum service: %s", ", ".join(answer.standbys) or "none"
                 )
             self.status, self.requested_at = self._keep_drains(answer), requested_at
-            self.locator.backoff.set_group_count(answer.group_count)
+            self.locator.backoff.set_refresh_seconds(self.refresh_seconds)
             self.is_resuming |= answer.is_resuming
             if answer.saved_step is not None:
                 self.saved_step, self.is_resuming = answer.saved_step, False
@@ -220,21 +253,23 @@ class StatusWatcher:
 
     async def wait_for_status(self) -> LauncherStatus:
         warn_at = time.monotonic() + REQUEST_TIMEOUT_SECONDS
-        await self.refresh_status()
-        while self.status is None:
+        while True:
+            may_be_large = self.locator.backoff.may_be_large_job
+            await (self._wait_in_queue() if may_be_large else self.refresh_status())
+            if self.status:
+                return self.status
             if time.monotonic() > warn_at:
                 warn_at += WARNING_SECONDS
-                addresses = ",".join(map(str, self.quorum))
-                logger.warning("waiting for the quorum service at %s", addresses)
+                self._log_wait()
                 self.status = self._standby_status
             await asyncio.sleep(RETRY_SECONDS)
             await self.locator.backoff.wait_for_retry()
-            await self.refresh_status()
-        return self.status
 
     def _get_locate_time(self) -> float:
         group_count = self.status.group_count if self.status else 0
-        return time.monotonic() + max(self.refresh_seconds, LOCATE_SECONDS_PER_GROUP * group_count)
+        launcher_count = self.status.launcher_count if self.status else 0
+        seconds = max(LOCATE_SECONDS_PER_GROUP * group_count, launcher_count / LOCATES_PER_SECOND)
+        return time.monotonic() + max(self.refresh_seconds, seconds)
 
     def _may_be_superseded(self, status: LauncherStatus) -> bool:
         """An aggregator's host and this launcher's groups look for a working service themselves."""

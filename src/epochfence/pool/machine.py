@@ -193,15 +193,16 @@ class PoolMachine:
         has_trained = view.is_training or any(machine.report.has_trained for machine in present)
         has_job = view.job_id is not None or any(m.report.record.job_id for m in present)
         is_cold = bool(present) and has_job and not has_trained
+        rank_count = view.group_count * view.group_size  # A launcher has one or more.
+        seconds = RECONNECT_SECONDS + get_refresh_seconds(view.group_count, rank_count)
         if is_cold and not self._is_cold:
             self._reserved_until = now + COLD_START_SECONDS
         elif was_empty and present and not is_new:
-            self._reserved_until = now + RECONNECT_SECONDS + get_refresh_seconds(view.group_count)
+            self._reserved_until = now + seconds
         if present and all(machine.report.is_resuming for machine in present):
             # The job may resume, and change its service, before the last machines have booted.
             self._reserved_until = max(self._reserved_until, now + self._interval)
         elif view.has_continuing_members:  # A takeover can precede the launchers' first status.
-            seconds = RECONNECT_SECONDS + get_refresh_seconds(view.group_count)
             self._reserved_until = min(self._reserved_until, now + seconds)
         self._is_cold = is_cold
 

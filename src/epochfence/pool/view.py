@@ -42,6 +42,8 @@ class JobView:
     """The costliest comes first."""
     has_continuing_members: bool = False
     """A leader was in an epoch before it reported, so not all machines have restarted."""
+    group_size: int = 0
+    """It is 0 until the job has a record."""
 
     @property
     def is_training(self) -> bool:

@@ -18,6 +18,7 @@ StallKind = Literal[
     "non_finite_gradients", "no_storage", "blocked", "bad_batches", "standby", "rolling_back",
     "failed_links", "repeated_failures", "audit_mismatch",
 ]  # fmt: skip
+STATUS_REFRESHES_PER_SECOND = 1600
 FINAL_STATUS_SECONDS = 1.3
 """A service outlives its finished job by this long after a viewer's last poll."""
 STARTING_REASON = "the next step waits for the start or heal of"
@@ -225,7 +226,7 @@ class LauncherStatus(Message, frozen=True, rename={
     "group_states": "g", "standbys": "b", "stopping_groups": "d",
     "has_run_ended": "o", "run_number": "r", "first_run_number": "i", "drained_groups": "c",
     "exporting_group": "x", "group_limit": "l", "waiting_group_limit": "w", "peers": "p",
-    "is_resuming": "u", "is_uploading": "up", "upload_error": "ue",
+    "is_resuming": "u", "is_uploading": "up", "upload_error": "ue", "launcher_count": "lc",
     "sealed_url": "us",
     "earlier_group_counts": "h", "aggregator": "v",
 }):  # fmt: skip
@@ -264,8 +265,10 @@ class LauncherStatus(Message, frozen=True, rename={
     earlier_group_counts: tuple[int, ...] = ()
     aggregator: Address | None = None
     """The launcher opens its next lasting connections to the service through this aggregator."""
+    launcher_count: int = 0
+    """This many launchers have subscribed. It is 0 unless they lengthen the refresh interval."""
 
 
-def get_refresh_seconds(group_count: int) -> float:
+def get_refresh_seconds(group_count: int, launcher_count: int = 0) -> float:
     """Return the longest interval between two LauncherStatus messages."""
-    return min(max(0.04 * group_count, 0.25), 10.0)
+    return min(max(0.04 * group_count, launcher_count / STATUS_REFRESHES_PER_SECOND, 0.25), 10.0)

@@ -56,4 +56,5 @@ def create_job_view(state: JobState, standby_address: Address | None) -> JobView
             if each.group in groups and groups[each.group].sample_count
         ),
         has_continuing_members=any(r.was_member for r in state.recovery.reports.values()),
+        group_size=len(job.layouts) if job else 0,
     )

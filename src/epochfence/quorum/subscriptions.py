@@ -17,6 +17,7 @@ from epochfence.protocol.status import (
 CHECK_SECONDS = 0.25
 MAX_UNSETTLED_REFRESH_SECONDS = 2.0
 """A launcher times the states of its groups, unless they are in SETTLED_STATES."""
+MAX_UNSETTLED_REFRESHES_PER_SECOND = 4000
 SETTLED_STATES = frozenset({"training", "spare", "healing", "backoff"})
 
 
@@ -135,9 +136,12 @@ class Subscriptions:
         """Return the message to send."""
         self._load_status(status)
         states = {group: self._states[group] for group in groups if group in self._states}
-        interval = get_refresh_seconds(status.group_count)
+        launcher_count = len(self._subscriptions)
+        interval = get_refresh_seconds(status.group_count, launcher_count)
+        is_lengthened = interval > get_refresh_seconds(status.group_count)
         if not SETTLED_STATES.issuperset(states.values()):
-            interval = min(interval, MAX_UNSETTLED_REFRESH_SECONDS)
+            seconds = launcher_count / MAX_UNSETTLED_REFRESHES_PER_SECOND
+            interval = min(interval, max(seconds, MAX_UNSETTLED_REFRESH_SECONDS))
         refresh_at = now + interval - CHECK_SECONDS / 2
         key = self._get_key(connection, groups)
         self._subscriptions[connection] = _Subscription(groups, key, refresh_at)
@@ -168,6 +172,7 @@ class Subscriptions:
             aggregator=self._find_aggregator(groups[0]) if groups else None,
             upload_error=self._upload_error,
             is_resuming=status.stall_kind == "recovering" and status.batch_count > 0,
+            launcher_count=launcher_count if is_lengthened else 0,
         )
 
     def remove_subscription(self, connection: int) -> None:

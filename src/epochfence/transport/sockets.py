@@ -272,13 +272,15 @@ async def _connect_socket(connection: socket.socket, route: Address) -> None:
         raise OSError(error_number, os.strerror(error_number))
 
 
-async def connect_async(address: Address, channel: Channel, token: Token) -> socket.socket:
+async def connect_async(
+    address: Address, channel: Channel, token: Token, timeout: float = HANDSHAKE_TIMEOUT_SECONDS
+) -> socket.socket:
     """Return an authenticated non-blocking socket. Raises OSError or RefusedError."""
 
     async def connect_route(connection: SecureSocket, route: Address, seconds: float) -> None:
         connection.setblocking(False)
-        async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
-            async with asyncio.timeout(min(seconds, HANDSHAKE_TIMEOUT_SECONDS)):
+        async with asyncio.timeout(timeout):
+            async with asyncio.timeout(min(seconds, timeout)):
                 await _connect_socket(connection, route)
             await _exchange_async(connection, handshake.create_preamble(), 0)
             await _authenticate_server(_exchange_async, connection, channel, token)
