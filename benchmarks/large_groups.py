@@ -6,6 +6,7 @@
 The service and every leader are real, in a process each. So are the first `--real-ranks` ranks of
 group 0 and their aggregators. Each other block of 64 ranks is a stand-in: one lightweight member,
 whose real messages are sent once per rank over an aggregator's connection. No member carries data.
+With `--launchers`, the service needs two open files for every 8 ranks.
 """
 
 import argparse
@@ -22,6 +23,7 @@ from pathlib import Path
 
 import msgspec
 import uvloop
+from control_plane import split_groups
 from job_viewer import JobViewer
 from real_jobs import get_cpu_seconds
 
@@ -49,6 +51,8 @@ from epochfence.transport.sockets import connect_async
 
 LEADER_PORT, FIRST_RANK_PORT = 10_000, 10_100
 RANKS_PER_PROCESS = 512
+RANKS_PER_MACHINE = 8
+LAUNCHER_PROCESS_COUNT = 8
 TIMEOUT_SECONDS = 180
 VARYING_FIELDS = {
     Applied: ("checksum", "update_checksum", "update_bytes", "sync_seconds", "apply_seconds"),
@@ -137,6 +141,35 @@ def create_group(cluster, group, real_count, compute_seconds):
     return nodes
 
 
+def create_command(name, groups, *arguments):
+    path = Path(__file__).with_name(name)
+    return [sys.executable, str(path), f"--groups={groups[0]}-{groups[-1]}", *arguments]
+
+
+def create_launchers(cluster, group_size, options):
+    machine_count, nodes = max(1, group_size // RANKS_PER_MACHINE), []
+    start_seconds = cluster.group_count * machine_count / options.launcher_rate
+    sizes = [f"--group-size={machine_count}", f"--start-seconds={start_seconds}"]
+    for groups in split_groups(cluster.group_count, LAUNCHER_PROCESS_COUNT):
+        command = create_command("lightweight_launchers.py", groups, *sizes)
+        nodes.append(cluster.create_member(groups[0], 0, suffix="-launchers", command=command))
+    return nodes if options.launchers else []
+
+
+def wait_for_launchers(nodes, since):
+    """Return the seconds from `since` until every launcher has had a status."""
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    for node in nodes:
+        while not any(
+            line.startswith('{"time"') and json.loads(line)["oldest_status_time"] >= since
+            for line in node.read_log().split("\n")[-2:-1]
+        ):
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"a launcher has no status: {node.read_log()[-2000:]}")
+            time.sleep(0.25)
+    return time.time() - since
+
+
 def read_saved_steps(leader):
     lines = leader.read_log().split("\n")[:-1]
     return [json.loads(line) for line in lines if line.startswith('{"step"')]
@@ -170,6 +203,8 @@ def measure_case(group_count, group_size, options, directory):
             lambda s: len(s.groups) == group_count and has_epoch_saved_step(s), TIMEOUT_SECONDS
         )
         figures = {"start_seconds": time.time() - started_at, "start_epochs": before.epoch}
+        cluster.start(*(launchers := create_launchers(cluster, group_size, options)))
+        figures["launcher_start_seconds"] = wait_for_launchers(launchers, time.time())
         time.sleep(options.warmup_seconds)
         first, start = [get_cpu_seconds([node]) for node in (leader, service)], time.time()
         figures |= viewer.watch_job(options.seconds)
@@ -191,6 +226,8 @@ def measure_case(group_count, group_size, options, directory):
         cluster.start(service)
         # The first commit may be one that the previous process had logged.
         saved_at = wait_for_saved_step(leader, lambda step: step["step"] > known_step + 1)
+        launcher_seconds = wait_for_launchers(launchers, saved_at)
+        figures["restart_launcher_seconds"] = launcher_seconds + saved_at - restarted_at
         time.sleep(options.warmup_seconds)
         status = cluster.wait_for_groups(range(group_count), TIMEOUT_SECONDS)
         figures["restart_seconds"] = saved_at - restarted_at
@@ -211,6 +248,8 @@ def run_benchmark():
     parser.add_argument("--seconds", type=float, default=20.0)
     parser.add_argument("--warmup-seconds", type=float, default=4.0)
     parser.add_argument("--compute-seconds", type=float, default=0.0)
+    parser.add_argument("--launchers", action="store_true", help="add one per 8 ranks")
+    parser.add_argument("--launcher-rate", type=float, default=8192.0, help="starts per second")
     parser.add_argument("--viewer", action="store_true", help="read the dashboard every second")
     parser.add_argument("--leader", help=argparse.SUPPRESS)
     options = parser.parse_args()

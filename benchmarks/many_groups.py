@@ -24,21 +24,21 @@ from pathlib import Path
 
 from control_plane import FIRST_MEMBER_PORT, LAST_MEMBER_PORT, split_groups
 from job_viewer import JobViewer
-from large_groups import TIMEOUT_SECONDS, read_saved_steps, wait_for_saved_step
+from large_groups import (
+    TIMEOUT_SECONDS,
+    create_command,
+    create_launchers,
+    read_saved_steps,
+    wait_for_launchers,
+    wait_for_saved_step,
+)
 from real_jobs import get_cpu_seconds
 
 from epochfence.testing.cluster import Cluster
 from epochfence.transport.client import fetch_status
 
-RANKS_PER_MACHINE = 8
-LAUNCHER_PROCESS_COUNT = 8
 HEAL_SECONDS = 3600
 DOWNTIME_SECONDS = 1.0
-
-
-def create_command(name, groups, *arguments):
-    path = Path(__file__).with_name(name)
-    return [sys.executable, str(path), f"--groups={groups[0]}-{groups[-1]}", *arguments]
 
 
 @contextmanager
@@ -60,7 +60,7 @@ class Job:
         for node, core in zip(cluster.services, options.service_cores, strict=True):
             node.command[:0] = ["taskset", "-c", str(core)]
         self.viewer = JobViewer(cluster, options.viewer)
-        self.leaders, self.launchers = [], []
+        self.leaders = []
         pace = [f"--heal-seconds={HEAL_SECONDS}", f"--compute-seconds={options.compute_seconds}"]
         for groups in split_groups(cluster.group_count, options.processes):
             command = create_command("stand_in_leaders.py", groups, "--print-steps", *pace)
@@ -68,13 +68,7 @@ class Job:
             ports = f"{FIRST_MEMBER_PORT + groups[0]}-{LAST_MEMBER_PORT}"
             node.environment |= {"EPOCHFENCE_PORT_RANGE": ports}
             node.environment |= {"STAND_IN_GROUP_SIZE": str(group_size)}
-        machine_count = max(1, group_size // RANKS_PER_MACHINE)
-        start_seconds = cluster.group_count * machine_count / options.launcher_rate
-        sizes = [f"--group-size={machine_count}", f"--start-seconds={start_seconds}"]
-        for groups in split_groups(cluster.group_count, LAUNCHER_PROCESS_COUNT):
-            command = create_command("lightweight_launchers.py", groups, *sizes)
-            node = cluster.create_member(groups[0], 0, suffix="-launchers", command=command)
-            self.launchers += [node] if options.launchers else []
+        self.launchers = create_launchers(cluster, group_size, options)
 
     def wait_for_status(self, predicate):
         """A status takes some of the service's time, so none is requested during a measurement."""
@@ -88,19 +82,6 @@ class Job:
             time.sleep(0.5)
         raise TimeoutError(f"no expected status: {self.service.read_log()[-2000:]}")
 
-    def wait_for_launchers(self, since):
-        """Return the seconds from `since` until every launcher has had a status."""
-        deadline = time.monotonic() + TIMEOUT_SECONDS
-        for node in self.launchers:
-            while not any(
-                line.startswith('{"time"') and json.loads(line)["oldest_status_time"] >= since
-                for line in node.read_log().split("\n")[-2:-1]
-            ):
-                if time.monotonic() > deadline:
-                    raise TimeoutError(f"a launcher has no status: {node.read_log()[-2000:]}")
-                time.sleep(0.25)
-        return time.time() - since
-
     def start_nodes(self):
         started_at = time.time()
         self.cluster.start(self.service, self.standby, *self.leaders)
@@ -109,7 +90,7 @@ class Job:
         # Before the aggregators, 16,384 launchers would need 32,768 open files in the service.
         time.sleep(self.options.warmup_seconds)
         self.cluster.start(*self.launchers)
-        launcher_seconds = self.wait_for_launchers(time.time())
+        launcher_seconds = wait_for_launchers(self.launchers, time.time())
         return {"start_seconds": saved_at - started_at, "launcher_start_seconds": launcher_seconds}
 
     def measure_rounds(self):
@@ -151,7 +132,7 @@ class Job:
                 self.cluster.start(self.service)
             # The first commit may be one that the previous process had logged.
             saved_at = wait_for_saved_step(observer, lambda step: step["step"] > known_step + 1)
-            launcher_seconds = self.wait_for_launchers(saved_at) + saved_at - since
+            launcher_seconds = wait_for_launchers(self.launchers, saved_at) + saved_at - since
             counters = self.wait_for_status(lambda status: status.transfers).counters
         return {
             f"{name}_seconds": saved_at - since,
@@ -184,7 +165,7 @@ def run_benchmark():
     parser.add_argument("--compute-seconds", type=float, default=0.0)
     parser.add_argument("--processes", type=int, default=len(cores), help="of leaders")
     parser.add_argument("--half-core", action="store_true", help="in the restart and the takeover")
-    parser.add_argument("--launcher-rate", type=float, default=800.0, help="starts per second")
+    parser.add_argument("--launcher-rate", type=float, default=8192.0, help="starts per second")
     parser.add_argument("--launchers", action=argparse.BooleanOptionalAction, default=True)
     parser.add_argument("--viewer", action="store_true", help="read the dashboard every second")
     options = parser.parse_args()

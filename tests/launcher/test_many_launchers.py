@@ -1,5 +1,6 @@
 """Thousands of launchers neither flood each other nor overload the service."""
 
+import asyncio
 import select
 import socket
 from collections import Counter
@@ -7,11 +8,18 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from epochfence.launcher import rendezvous
+from epochfence.launcher import rendezvous, watcher
 from epochfence.launcher.backoff import MAX_DELAY_SECONDS, ConnectionBackoff
 from epochfence.launcher.rendezvous import EndRound, FinishRound, LauncherState, StartRound
 from epochfence.protocol.records import Address
-from epochfence.protocol.status import get_refresh_seconds
+from epochfence.protocol.status import LauncherStatus, Subscribe, get_refresh_seconds
+from epochfence.quorum.machine import QuorumMachine
+from epochfence.quorum.settings import QuorumSettings
+from epochfence.quorum.subscriptions import Subscriptions
+from epochfence.transport.connection import Connection
+from epochfence.transport.credentials import Credentials
+from epochfence.transport.listener import accept_clients
+from epochfence.transport.sockets import create_listener
 from epochfence.transport.tcp_progress import count_queued_connections
 
 LAUNCHER_COUNT = 256
@@ -72,6 +80,43 @@ def test_only_slow_failures_lengthen_the_delay(group_count, max_seconds):
     assert backoff.get_delay_limit() == max_seconds
     backoff.record_attempt(0.001, is_successful=False)
     assert backoff.get_delay_limit() == 0
+
+
+@pytest.mark.parametrize("has_second_address", [False, True])
+def test_first_request_stays_in_the_queue_of_a_busy_service(monkeypatch, has_second_address):
+    monkeypatch.setattr(watcher, "REQUEST_TIMEOUT_SECONDS", 0.02)
+    monkeypatch.setattr(ConnectionBackoff, "get_delay_limit", lambda _: 0.0)
+    status = LauncherStatus("job", True, 5, 2048, 64, 1025, frozenset(), {})
+
+    async def answer_client(client, channel):
+        connection = Connection(Subscribe, lambda _: connection.send_message(status), lambda: None)
+        await connection.attach_client(client)
+
+    async def request_status(listener, addresses):
+        launcher = watcher.StatusWatcher(addresses, Credentials(""))
+        waiting = asyncio.create_task(launcher.wait_for_status())
+        await asyncio.sleep(1.0)
+        assert count_queued_connections(listener) == 1
+        serving = asyncio.create_task(accept_clients(listener, "", answer_client))
+        assert (await asyncio.wait_for(waiting, 20)).saved_step == 5
+        assert launcher.locator.address == addresses[0]
+        serving.cancel()
+
+    with create_listener("127.0.0.1", [0], "") as listener, socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        addresses = [Address(*each.getsockname()) for each in (listener, closed)]
+        asyncio.run(request_status(listener, addresses[: 1 + has_second_address]))
+
+
+def test_launchers_of_few_groups_get_a_bounded_rate_of_statuses():
+    status = QuorumMachine(QuorumSettings(16, 9), (), 1, 0.0).get_status()
+    subscriptions, launcher_count = Subscriptions(), 16_384
+    for now in (0.0, 10.0):
+        for index in range(launcher_count):
+            last = subscriptions.renew_subscription(index, (index % 16,), status, now)
+    assert get_refresh_seconds(last.group_count, last.launcher_count) == 10
+    assert list(subscriptions.iter_due_messages(status, 13.0)) == []
+    assert len(list(subscriptions.iter_due_messages(status, 20.0))) == launcher_count
 
 
 def test_accept_queue_is_counted():
