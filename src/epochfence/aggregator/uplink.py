@@ -61,11 +61,12 @@ class Uplink(Generic[MessageT]):
         on_tunnel: Callable[[Tunnel[MessageT]], None],
         on_change: Callable[["Uplink[MessageT]"], None],
         on_read_end: Callable[[], None],
-        on_columns: Callable[[list[int], MessageColumns[MessageT]], None] | None = None,
+        on_columns: Callable[[list[int], MessageColumns[MessageT]], bool] | None = None,
     ) -> None:
         """`on_tunnel` sets a new tunnel's callbacks. `on_change` follows `registration`.
 
-        `on_columns` gets each run that has only tunnels in `senders`, instead of `on_message`.
+        `on_columns` gets each run that has only tunnels in `senders`. If it returns False, the
+        messages go to `on_message`.
         """
         self._on_columns = on_columns
         self.senders: dict[int, int] = {}
@@ -92,8 +93,7 @@ class Uplink(Generic[MessageT]):
             columns: Any = decode_columns(run.first, len(run.tunnel_ids), run.columns)
             if self._on_columns and run.first is not None:
                 senders: list[Any] = list(map(self.senders.get, run.tunnel_ids))
-                if all(senders):
-                    self._on_columns(senders, columns)
+                if all(senders) and self._on_columns(senders, columns):
                     continue
             self._dispatch_run(run.tunnel_ids, columns.list_messages())
 

@@ -187,8 +187,9 @@ class RankConnections:
     def _handle_reply(self, rank: int, reply: RankReply) -> None:
         self._machine.handle_rank_message(rank, reply, time.monotonic())
 
-    def _handle_replies(self, ranks: list[int], replies: MessageColumns[RankReply]) -> None:
+    def _handle_replies(self, ranks: list[int], replies: MessageColumns[RankReply]) -> bool:
         self._machine.handle_rank_messages(ranks, replies, time.monotonic())
+        return True
 
     def _admit_rank(self, join: Join, connection: RankConnection) -> bool:
         if release := self._previous_releases.get(join.process_id):

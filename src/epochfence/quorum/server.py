@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from epochfence.aggregator.uplink import ChildLink, Tunnel, Uplink, queue_broadcast
 from epochfence.errors import EpochfenceError, ProtocolError, RefusedError
 from epochfence.monitoring.history import HistoryWriter
+from epochfence.protocol.columns import MessageColumns
 from epochfence.protocol.discovery import MoveSession
 from epochfence.protocol.incidents import GetIncidents
 from epochfence.protocol.records import NO_STEP, Address
@@ -135,7 +136,7 @@ class QuorumServer:
         self._positions = ScriptPositions()
         self._relay = Relay(self._token)
         self._store_worker = StoreWorker(self._handle_index_result)
-        self._connection_ids = itertools.count()
+        self._connection_ids = itertools.count(1)
         self._refusal_log = PeerLog(logger)
         self._probes: set[asyncio.Task[None]] = set()
         self._queries: dict[Address, asyncio.Task[None]] = {}
@@ -260,6 +261,8 @@ class QuorumServer:
         self._connections[connection_id] = tunnel
         tunnel.on_message = partial(self._handle_message, connection_id)
         tunnel.on_close = partial(self._handle_close, connection_id, tunnel)
+        if tunnel.is_open:
+            tunnel.uplink.senders[tunnel.id] = connection_id
 
     async def _attach_aggregator(self, client: socket.socket) -> None:
         def open_tunnel(tunnel: Tunnel[Any], message: Any) -> None:
@@ -280,6 +283,7 @@ class QuorumServer:
             accept_tunnel,
             lambda uplink: self._aggregators.update_uplink(uplink, self._machine.state),
             self._execute_due_effects,
+            self._handle_columns,
         )
         await uplink.attach_client(client)
 
@@ -289,6 +293,19 @@ class QuorumServer:
         self._loop.call_later(REVIEW_SECONDS, self._review_aggregators)
         if self._aggregators.is_used:
             self._aggregators.review_sessions(self._machine.state, time.monotonic())
+
+    def _handle_columns(self, connection_ids: list[int], columns: MessageColumns[Any]) -> bool:
+        messages: list[Any]
+        if type(columns.first) is PackedAcknowledge:
+            messages = list(map(unpack_acknowledgement, columns.list_messages()))
+        elif type(columns.first) in STEP_MESSAGE_TYPES:
+            messages = columns.list_messages()
+        else:
+            return False
+        handle_message, now = self._machine.handle_message, time.monotonic()
+        for connection_id, message in zip(connection_ids, messages, strict=True):
+            handle_message(connection_id, message, now)
+        return True
 
     def _handle_message(self, connection_id: int, message: Any) -> None:
         if type(message) is PackedAcknowledge:
