@@ -34,7 +34,7 @@ def test_launcher_with_an_outdated_status_learns_the_active_service():
     invitations = Invitations(SimpleNamespace(quorum=quorum, token="token", run_id="run"))
     sender, receiver = (StatusWatcher(quorum, Credentials("token", "run")) for _ in range(2))
     invitations.host, sender.locator.address = "127.0.0.1", Address("standby", 4000)
-    receiver.status = SimpleNamespace(group_count=1, stall_kind=None)
+    receiver.status = SimpleNamespace(group_count=1, launcher_count=0, stall_kind=None)
 
     async def wait_for_address():
         tasks = [
