@@ -95,6 +95,7 @@ def test_directory_takes_under_four_bytes_per_rank():
 
 @pytest.mark.parametrize("rank_count", [1, 256])
 def test_commit_is_decoded_only_if_it_is_unknown(rank_count, monkeypatch):
+    monkeypatch.setattr(packing, "_values", packing._RecordCodec(StepValue))
     value = StepValue(4, ("a",) * 256, ("u",) * 256)
     commit = CommitRecord(value, 3, 1, Snapshot(2, ("c",) * 256))
     directive = Directive(3, 1, commit, addresses={0: (Address("host", 1),) * rank_count})
