@@ -3,7 +3,7 @@
 `numpy` trains a perceptron with momentum, against Gloo's all-reduce of one flat gradient. `torch`
 trains a transformer, against DDP with fused AdamW and bucket views. `fsdp` shards it over two ranks
 per group, against FSDP2's own replication. `int8` is `torch` with compressed gradients. Ranks have
-disjoint cores. The last losses must agree.
+disjoint cores. The last losses must agree. `--models` replaces the transformer.
 """
 
 import argparse
@@ -15,12 +15,15 @@ import subprocess
 import sys
 import tempfile
 import time
-from itertools import pairwise
+from functools import partial
+from itertools import pairwise, product
 from pathlib import Path
 
 SIZES = {"small": (128, 2, 512), "large": (1024, 6, 512)}
 """The width, the layer count and the tokens per batch."""
 GROUP_SIZES = {"numpy": 1, "torch": 1, "int8": 1, "fsdp": 2}
+MODELS = ("transformer", "convolutional", "recurrent")
+"""The convolutional one has batch normalization and SGD with momentum, and the others AdamW."""
 SEQUENCE_LENGTH = 128
 WARM_UP_STEP_COUNT = 3
 TIMEOUT_SECONDS = 600
@@ -76,22 +79,40 @@ def train_numpy(options, group, record_loss):
             replica.submit_gradients(gradients)
 
 
+def create_model(options, group):
+    """Return a Sequential, and the inputs of `group`."""
+    import torch
+    from torch import nn
+
+    width, layer_count, token_count = SIZES[options.sizes[0]]
+    shape = (token_count // SEQUENCE_LENGTH, SEQUENCE_LENGTH, width)
+
+    class RecurrentLayer(nn.LSTM):
+        def forward(self, inputs):
+            return super().forward(inputs)[0]
+
+    def create_layer():
+        if options.models == ["recurrent"]:
+            return RecurrentLayer(width, width, batch_first=True)
+        if options.models == ["convolutional"]:
+            convolution = nn.Conv2d(width // 2, width // 2, 3, padding=1)
+            return nn.Sequential(convolution, nn.BatchNorm2d(width // 2), nn.ReLU())
+        layer_options = {"dropout": 0.0, "batch_first": True, "norm_first": True}
+        return nn.TransformerEncoderLayer(width, 8, 4 * width, **layer_options)
+
+    if options.models == ["convolutional"]:
+        shape, layer_count = (token_count // 64, width // 2, 16, 16), 3 * layer_count
+    torch.manual_seed(0)
+    model = nn.Sequential(*(create_layer() for _ in range(layer_count)))
+    return model, torch.randn(shape, generator=torch.manual_seed(group))
+
+
 def train_torch(options, group, record_loss):
     import torch
     from torch.distributed.fsdp import fully_shard
 
-    width, layer_count, token_count = SIZES[options.sizes[0]]
     is_plain, is_sharded = options.worker == "plain", options.interfaces == ["fsdp"]
-    torch.manual_seed(0)
-    layer_options = {"dropout": 0.0, "batch_first": True, "norm_first": True}
-    model = torch.nn.Sequential(
-        *(
-            torch.nn.TransformerEncoderLayer(width, 8, 4 * width, **layer_options)
-            for _ in range(layer_count)
-        )
-    )
-    shape = (token_count // SEQUENCE_LENGTH, SEQUENCE_LENGTH, width)
-    inputs = torch.randn(shape, generator=torch.manual_seed(group))
+    model, inputs = create_model(options, group)
     if is_plain or is_sharded:
         torch.distributed.init_process_group("gloo")
     if is_sharded:
@@ -103,7 +124,10 @@ def train_torch(options, group, record_loss):
             fully_shard(module, mesh=mesh)
     elif is_plain:
         model = torch.nn.parallel.DistributedDataParallel(model, gradient_as_bucket_view=True)
-    optimizer = torch.optim.AdamW(model.parameters(), lr=1e-5, fused=is_plain or None)
+    optimizer_type = torch.optim.AdamW
+    if options.models == ["convolutional"]:
+        optimizer_type = partial(torch.optim.SGD, momentum=0.9)
+    optimizer = optimizer_type(model.parameters(), lr=1e-5, fused=is_plain or None)
 
     def compute_loss():
         loss = model(inputs).square().mean()
@@ -146,7 +170,7 @@ def run_worker(options):
         Path("samples.json").write_text(json.dumps(samples))
 
 
-def measure_job(options, mode, interface, size):
+def measure_job(options, mode, interface, model, size):
     """Return the median milliseconds of a step, and the last loss."""
     group_size = GROUP_SIZES[interface]
     rank_count = options.groups * group_size
@@ -157,6 +181,7 @@ def measure_job(options, mode, interface, size):
     }
     worker = [os.path.abspath(__file__), f"--worker={mode}", f"--interfaces={interface}"]
     worker += [f"--sizes={size}", f"--groups={options.groups}", f"--steps={options.steps}"]
+    worker += [f"--models={model}"]
     if mode == "plain":
         launcher = ["torch.distributed.run", f"--nproc-per-node={rank_count}"]
         launcher += ["--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0", "--local-addr=127.0.0.1"]
@@ -178,6 +203,8 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--interfaces", nargs="+", choices=GROUP_SIZES, default=list(GROUP_SIZES))
     parser.add_argument("--sizes", nargs="+", choices=SIZES, default=list(SIZES))
+    parser.add_argument("--models", nargs="+", choices=MODELS, default=MODELS[:1])
+    parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--groups", type=int, default=3)
     parser.add_argument("--steps", type=int, default=9)
     parser.add_argument("--data-dir", default=".")
@@ -185,17 +212,15 @@ def main():
     options = parser.parse_args()
     if options.worker:
         return run_worker(options)
-    for interface in options.interfaces:
-        for size in options.sizes:
-            plain_ms, expected_loss = measure_job(options, "plain", interface, size)
-            step_ms, loss = measure_job(options, "epochfence", interface, size)
-            if not math.isclose(loss, expected_loss, rel_tol=1e-3):
-                sys.exit(f"{interface} {size}: the last loss is {loss}, expected {expected_loss}")
-            ratio = step_ms / plain_ms
-            print(
-                f"{interface} {size}: {step_ms:.1f} ms, plain {plain_ms:.1f}: {ratio:.2f}",
-                flush=True,
-            )
+    for case in list(product(options.interfaces, options.models, options.sizes)) * options.repeats:
+        plain_ms, expected_loss = measure_job(options, "plain", *case)
+        step_ms, loss = measure_job(options, "epochfence", *case)
+        name = " ".join(case)
+        if not math.isclose(loss, expected_loss, rel_tol=1e-3):
+            sys.exit(f"{name}: the last loss is {loss}, expected {expected_loss}")
+        print(
+            f"{name}: {step_ms:.1f} ms, plain {plain_ms:.1f}: {step_ms / plain_ms:.2f}", flush=True
+        )
     return None
 
 
