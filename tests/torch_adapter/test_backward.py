@@ -105,6 +105,30 @@ def test_small_gradients_share_a_part_and_the_remainder_is_not_streamed(tmp_path
 
 
 @pytest.mark.parametrize(
+    ("part_count", "min_seconds", "is_streamed"), [(2, 1e9, False), (2, 0, True), (4, 1e9, True)]
+)
+def test_short_backward_pass_with_few_parts_is_not_streamed(
+    tmp_path, monkeypatch, part_count, min_seconds, is_streamed
+):
+    model, streamed_steps = nn.Sequential(*(nn.Linear(WIDTH, WIDTH) for _ in range(4))), set()
+    model.optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    submit = epochfence.Replica.submit_partial_gradients
+
+    def record_and_submit(core, gradients):
+        streamed_steps.add(step.index)
+        submit(core, gradients)
+
+    monkeypatch.setattr(epochfence.Replica, "submit_partial_gradients", record_and_submit)
+    monkeypatch.setattr(streaming, "MIN_PART_BYTES", 4 * model[0].weight.nbytes // part_count)
+    monkeypatch.setattr(streaming, "MIN_BACKWARD_SECONDS", min_seconds)
+    with open_replica(tmp_path, model) as replica:
+        for step in replica.iter_steps(3):
+            replica.backward(model(torch.full((WIDTH,), 1 / step.index)).sum())
+            replica.submit_gradients()
+    assert streamed_steps == ({1, 2, 3} if is_streamed else {1})
+
+
+@pytest.mark.parametrize(
     "edit",
     [
         lambda model: nn.utils.clip_grad_norm_(model.last.parameters(), 1e-3),

@@ -23,6 +23,8 @@ _INTEGER_DTYPES = {1: torch.int8, 2: torch.int16, 4: torch.int32}
 
 
 def is_distributed(tensor: Tensor) -> TypeGuard["DTensor"]:
+    if type(tensor) is Tensor:
+        return False
     # A program without DTensors does not pay for the import.
     module = sys.modules.get("torch.distributed.tensor")
     return module is not None and isinstance(tensor, module.DTensor)
@@ -83,6 +85,10 @@ def wrap_local_tensor(local: Tensor, template: Tensor) -> Tensor:
     """Return `local` with the mesh and placements of `template`, without a collective."""
     if not is_distributed(template):
         return local
+    shard = template._local_tensor
+    is_alike = (local.dtype, local.device, local.shape) == (shard.dtype, shard.device, shard.shape)
+    if is_alike and not local.requires_grad:  # `from_local` takes several times as long.
+        return type(template)(local, template._spec, requires_grad=False)
     return type(template).from_local(
         local,
         template.device_mesh,

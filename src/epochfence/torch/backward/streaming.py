@@ -1,5 +1,7 @@
 """Hands gradients to the core while the backward pass finishes them."""
 
+import math
+import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
@@ -15,6 +17,8 @@ from epochfence.torch.tensors import get_local_tensor
 
 MIN_PART_BYTES = 1 << 20
 """Each part wakes several threads, which costs the backward pass about a millisecond."""
+MIN_PART_COUNT, MIN_BACKWARD_SECONDS = 4, 0.05
+"""With fewer parts and a shorter pass, the overlap gains less than the threads cost."""
 
 
 def _get_versions(gradient: Tensor | None) -> tuple[int, int] | None:
@@ -38,6 +42,9 @@ class GradientStream:
             for bucket in gradients.buckets
             if len(bucket.parameters) == 1 and not is_wrapped
         }
+        shards = (get_local_tensor(bucket.parameters[0]) for bucket in self._buckets.values())
+        self._streamable_bytes = sum(shard.nbytes for shard in shards)
+        self._backward_seconds = math.inf
         self._checksums: dict[Bucket, int] = {}
         self._final_gradients: dict[str, tuple[Tensor | None, tuple[int, int] | None]] = {}
 
@@ -60,6 +67,19 @@ class GradientStream:
         # This raises outside a step. Parts exist if an earlier call ended with an exception.
         self._core.withdraw_partial_gradients()
         self.begin_step()
+        is_long = self._backward_seconds >= MIN_BACKWARD_SECONDS
+        started_at = time.monotonic()
+        if self._streamable_bytes >= MIN_PART_BYTES * (1 if is_long else MIN_PART_COUNT):
+            self._stream_backward(loss)
+        else:
+            torch.autograd.backward(loss)
+        self._backward_seconds = time.monotonic() - started_at
+        self._final_gradients = {
+            name: (parameter.grad, _get_versions(parameter.grad))
+            for name, parameter in self._parameters.items()
+        }
+
+    def _stream_backward(self, loss: Tensor) -> None:
         copies: list[Future[None]] = []
         submitted: set[Bucket] = set()
         finished_bytes: dict[Bucket, int] = {}
@@ -83,10 +103,6 @@ class GradientStream:
             torch.autograd.backward(loss)
         for copy in copies:
             copy.result()
-        self._final_gradients = {
-            name: (parameter.grad, _get_versions(parameter.grad))
-            for name, parameter in self._parameters.items()
-        }
 
     def check_unmodified(self) -> None:
         for name, (gradient, versions) in self._final_gradients.items():

@@ -14,7 +14,7 @@ from torch import Tensor, nn
 from epochfence.state._adam import step_adam
 from epochfence.state.block_sums import NO_OFFSET, get_offered_sums
 from epochfence.state.memory import map_parallel
-from epochfence.torch.tensors import get_dense_strides, get_local_tensor, is_distributed
+from epochfence.torch.tensors import get_dense_strides, is_distributed
 
 MIN_ELEMENT_COUNTS = {torch.float32: 1, torch.bfloat16: 1 << 12}
 """Logged updates have stepped smaller bfloat16 tensors with torch, whose NaNs have other bits."""
@@ -50,12 +50,15 @@ def _select_local_operands(operands: _Operands) -> _Operands:
         return operands
     *tensors, step_count = operands
     distributed = [tensor for tensor in tensors if is_distributed(tensor)]
-    layouts = {(t.device_mesh, t.placements, t.shape, t.dtype) for t in distributed}
-    if len(distributed) < len(tensors) or len(layouts) > 1 or is_distributed(step_count):
+    if len(distributed) < len(tensors) or is_distributed(step_count):
         return operands
-    if tensors[0].dtype != torch.float32 or any(p.is_partial() for p in distributed[0].placements):
+    # Unlike a set, a list compares identical meshes and placements without a call.
+    layouts = [(t.device_mesh, t.placements, t.shape, t.dtype) for t in distributed]
+    if layouts.count(layouts[0]) < len(layouts) or tensors[0].dtype != torch.float32:
         return operands
-    return (*map(get_local_tensor, tensors), step_count)
+    if any(placement.is_partial() for placement in distributed[0].placements):
+        return operands
+    return (*(tensor._local_tensor for tensor in distributed), step_count)
 
 
 def _are_disjoint_plain_tensors(tensors: Sequence[Tensor]) -> bool:
