@@ -5,7 +5,6 @@ after a retransmission timeout.
 """
 
 import zlib
-from collections import deque
 from collections.abc import Iterable
 from functools import lru_cache
 from itertools import accumulate, islice, pairwise
@@ -85,22 +84,26 @@ class _RecordCodec(Generic[RecordT]):
 
     def __init__(self, record_type: type[RecordT]) -> None:
         self._decoder: msgspec.msgpack.Decoder[RecordT] = msgspec.msgpack.Decoder(record_type)
-        self._recent: deque[tuple[bytes, RecordT]] = deque(maxlen=RECENT_RECORD_COUNT)
+        self._recent: tuple[tuple[bytes, RecordT], ...] = ()
+        """It is replaced, not changed, since several event loops may share it."""
+
+    def _add_record(self, data: bytes, record: RecordT) -> None:
+        self._recent = (*self._recent, (data, record))[-RECENT_RECORD_COUNT:]
 
     def encode_record(self, record: RecordT) -> bytes:
-        for known_data, known in self._recent.copy():  # Another thread may append.
+        for known_data, known in self._recent:
             if known is record:
                 return known_data
-        self._recent.append((data := encode_payload(record), record))
+        self._add_record(data := encode_payload(record), record)
         return data
 
     def decode_record(self, data: bytes) -> RecordT:
         """Raises ProtocolError."""
-        for known_data, known in self._recent.copy():
+        for known_data, known in self._recent:
             if known_data == data:
                 return known
         try:
-            self._recent.append((data, record := self._decoder.decode(data)))
+            self._add_record(data, record := self._decoder.decode(data))
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise ProtocolError(f"packed checksums are invalid: {error}") from error
         return record
