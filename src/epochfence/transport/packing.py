@@ -41,7 +41,7 @@ MIN_PACKED_GROUP_COUNT = 16
 MIN_PACKED_RANK_COUNT = 8
 MIN_PACKED_COMMIT_RANK_COUNT = 256
 RECENT_RECORD_COUNT = 4
-RecordT = TypeVar("RecordT", StepValue, Snapshot)
+RecordT = TypeVar("RecordT")
 
 
 class PackedDirective(Message, frozen=True):
@@ -84,11 +84,12 @@ class _RecordCodec(Generic[RecordT]):
 
     def __init__(self, record_type: type[RecordT]) -> None:
         self._decoder: msgspec.msgpack.Decoder[RecordT] = msgspec.msgpack.Decoder(record_type)
-        self._recent: tuple[tuple[bytes, RecordT], ...] = ()
+        self._recent: list[tuple[bytes, RecordT]] = []
         """It is replaced, not changed, since several event loops may share it."""
 
     def _add_record(self, data: bytes, record: RecordT) -> None:
-        self._recent = (*self._recent, (data, record))[-RECENT_RECORD_COUNT:]
+        kept = self._recent[1 - RECENT_RECORD_COUNT :]
+        self._recent = [*kept, (data, record)]
 
     def encode_record(self, record: RecordT) -> bytes:
         for known_data, known in self._recent:
