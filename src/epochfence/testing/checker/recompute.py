@@ -41,20 +41,21 @@ def _iter_possible_means(
 def _count_correct_steps(
     settings: WorkloadSettings,
     group: int,
-    values: list[Value],
     steps: list[Batches],
     memberships: list[tuple[int, ...]],
     rank: int,
+    checksums: list[str],
 ) -> int:
+    """`checksums` has that of `rank` for each step."""
     workload = Workload(settings, group, rank, is_parallel=True)
     layout = Layout(workload.state)
-    if layout.compute_manifest().checksum != values[0].checksums[rank]:
+    if layout.compute_manifest().checksum != checksums[0]:
         return 0
-    for step, (value, batches) in enumerate(zip(values[1:], steps[1:], strict=True), 1):
+    for step, (checksum, batches) in enumerate(zip(checksums[1:], steps[1:], strict=True), 1):
         means = _iter_possible_means(workload, step, batches, memberships) if batches else ()
         for gradients in means:
             workload.apply_update(workload.state, gradients, step)
-            if layout.compute_manifest().checksum == value.checksums[rank]:
+            if layout.compute_manifest().checksum == checksum:
                 break
             workload.apply_update(workload.state, gradients, step)  # An XOR is its own inverse.
         else:
@@ -79,8 +80,10 @@ def check_states(
     memberships = sorted(
         {tuple(sorted(epoch.groups)) for epoch in evidence.epochs.values()}, key=len
     )
-    replay_rank = partial(_count_correct_steps, settings, group, values, steps, memberships)
-    correct_counts = list(pool.map(replay_rank, range(settings.group_size)))
+    replay_rank = partial(_count_correct_steps, settings, group, steps, memberships)
+    ranks = range(settings.group_size)
+    checksums = ([value.checksums[rank] for value in values] for rank in ranks)
+    correct_counts = list(pool.map(replay_rank, ranks, checksums))
     for rank, step in enumerate(correct_counts):
         if step < len(steps):
             evidence.add_violation(
