@@ -1,6 +1,9 @@
 """One member, group 1, against a scripted group 0 that sends invalid or misplaced frames."""
 
+import io
 import socket
+import threading
+import time
 from collections.abc import Iterator
 from contextlib import closing
 from typing import Any
@@ -21,6 +24,7 @@ from epochfence.collective.frames import (
     encode_header,
     hash_text,
 )
+from epochfence.collective.lane import Lane
 from epochfence.transport.handshake import Channel
 from epochfence.transport.sockets import connect_blocking, receive_exactly
 from epochfence.transport.stream import send_bytes
@@ -199,6 +203,38 @@ def test_abort_with_frozen_peer_keeps_the_stream_valid(peer: ScriptedPeer) -> No
         assert peer.header.attempt == ATTEMPT + 1
     send_bytes(peer.socket, peer.encode_result())
     peer.arrays.check_group(1)
+
+
+def test_lane_sleeps_through_small_parts_of_a_frame_until_a_tick(
+    peer: ScriptedPeer, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The frame's last bytes wake it without a tick."""
+    run_tick, is_ticking, part_bytes = Lane._run_tick, threading.Event(), 1000
+    monkeypatch.setattr(
+        Lane, "_run_tick", lambda lane: run_tick(lane) if is_ticking.is_set() else time.sleep(0.001)
+    )
+    peer.start_round(ATTEMPT + 1, size=10 * part_bytes)
+    peer.receive_contribution()
+    frame, output = io.BytesIO(peer.encode_result()), peer.arrays.outputs[1][0]
+
+    def count_received_parts() -> int:
+        return 4 * np.count_nonzero(~np.isnan(output)) // part_bytes
+
+    send_bytes(peer.socket, frame.read(HEADER_BYTES + 30 * part_bytes))
+    wait_until(lambda: count_received_parts() == 30)
+    accepted = peer.cluster.accepted[-1]
+    wait_until(lambda: accepted.getsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT) > part_bytes)
+    send_bytes(peer.socket, frame.read(part_bytes))
+    time.sleep(0.1)
+    assert count_received_parts() == 30
+    is_ticking.set()
+    wait_until(lambda: count_received_parts() == 31)
+    is_ticking.clear()
+    send_bytes(peer.socket, frame.read(8 * part_bytes))
+    wait_until(lambda: count_received_parts() == 39)
+    send_bytes(peer.socket, frame.read())
+    peer.arrays.check_group(1)
+    assert accepted.getsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT) == 1
 
 
 def test_abort_during_a_frame_stops_writes_to_outputs(peer: ScriptedPeer) -> None:

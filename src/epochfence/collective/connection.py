@@ -26,6 +26,9 @@ from epochfence.transport.tcp_progress import read_tcp_progress
 DISCARD_BYTES = 256 << 10
 MIN_UNHASHED_BYTES = 256 << 10
 """A smaller payload is always verified on receipt, which costs little and fails sooner."""
+MAX_WAKEUP_BYTES = 1 << 20
+"""Within a frame, the socket becomes readable only with up to this many bytes. Otherwise each
+packet would wake the lane, which then takes the GIL twice (journal/full-size-step.md)."""
 UNLIMITED = FlowLimits(window_bytes=1 << 30, fragment_bytes=0)
 TCP_RTO_MIN_US = 45
 MIN_RETRANSMISSION_TIMEOUT_US = 20_000
@@ -76,6 +79,9 @@ class PeerConnection:
         self._later_fragments: tuple[memoryview, int] | None = None
         """The payload that follows `unsent`, and its fragment size."""
         self._limits = UNLIMITED
+        self._wakeup_bytes = 1
+        self._recent_bytes = 0
+        """Received since `reset_wakeup`."""
 
     @property
     def fragment_bytes(self) -> int:
@@ -122,6 +128,30 @@ class PeerConnection:
 
     def read_payload(self, header: Header) -> PayloadState:
         """Read a part of the payload, at most to the end of a fragment."""
+        state = self._read_fragment(header)
+        # A sender may abandon a frame only between fragments, so the due bytes will arrive.
+        is_unpaced = self._limits is UNLIMITED and not header.fragment_bytes
+        if state is PayloadState.PARTIAL and is_unpaced:
+            due_bytes = header.payload_bytes - self._payload_fill
+            due_bytes -= self.decryptor.buffered_bytes if self.decryptor else 0
+            # A large value also enlarges the receive window, which must not happen on a slow link.
+            self._set_wakeup_bytes(min(due_bytes, self._recent_bytes, MAX_WAKEUP_BYTES))
+        else:
+            self._set_wakeup_bytes(1)
+        return state
+
+    def reset_wakeup(self) -> None:
+        """Make any byte wake the lane. Without this in each tick, a slow flow seems silent."""
+        self._recent_bytes = 0
+        self._set_wakeup_bytes(1)
+
+    def _set_wakeup_bytes(self, byte_count: int) -> None:
+        if (byte_count := max(1, byte_count)) != self._wakeup_bytes:
+            self._wakeup_bytes = byte_count
+            with suppress(OSError):
+                self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
+
+    def _read_fragment(self, header: Header) -> PayloadState:
         fragment_end = (self._fragment_index + 1) * header.fragment_bytes
         has_marker = 0 < fragment_end < header.payload_bytes
         missing_bytes = (fragment_end if has_marker else header.payload_bytes) - self._payload_fill
@@ -219,4 +249,5 @@ class PeerConnection:
                 self.silent_ticks = 0
             return 0
         self.silent_ticks = 0
+        self._recent_bytes += byte_count
         return byte_count

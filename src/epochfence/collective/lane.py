@@ -461,6 +461,7 @@ class Lane:
         is_stalled = self._ticks_without_payload >= UNREACHABLE_TICKS
         self.unreachable = tuple(unreachable) if self._operation is not None and is_stalled else ()
         for connection in list(self._mesh.connections):
+            connection.reset_wakeup()
             # The peer's pings are queued behind its data, so it gets keepalives unrequested.
             if connection.is_parked or connection.is_keepalive_due:
                 connection.is_keepalive_due = False

@@ -134,6 +134,12 @@ static PyObject *get_received_bytes(RecordStream *self, void *unused) {
     return check_idle(self) ? PyLong_FromUnsignedLongLong(self->stream.received_bytes) : NULL;
 }
 
+static PyObject *get_buffered_bytes(RecordStream *self, void *unused) {
+    const Stream *stream = &self->stream;
+    size_t byte_count = stream->end - stream->start + stream->plaintext_end - stream->plaintext_start;
+    return check_idle(self) ? PyLong_FromSize_t(byte_count) : NULL;
+}
+
 static PyObject *get_has_unread_bytes(RecordStream *self, void *unused) {
     return check_idle(self) ? PyBool_FromLong(has_unread_bytes(&self->stream)) : NULL;
 }
@@ -147,6 +153,7 @@ static PyMethodDef METHODS[] = {
 };
 static PyGetSetDef PROPERTIES[] = {
     {"received_bytes", (getter)get_received_bytes},
+    {"buffered_bytes", (getter)get_buffered_bytes},
     {"has_unread_bytes", (getter)get_has_unread_bytes},
     {NULL},
 };

@@ -53,6 +53,11 @@ class FrameDecryptor:
         return self._stream.received_bytes
 
     @property
+    def buffered_bytes(self) -> int:
+        """The bytes that have left the socket, but have not reached a caller's buffers."""
+        return self._stream.buffered_bytes
+
+    @property
     def has_unread_bytes(self) -> bool:
         """Whether the next call has a result although the socket is not readable."""
         return self._stream.has_unread_bytes
