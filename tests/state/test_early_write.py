@@ -84,7 +84,7 @@ def test_failed_sync_is_reported(store, update, monkeypatch):
     assert not store.list_stripe_files() and not written.path.exists()
 
 
-def test_writer_starts_early_only_after_a_slow_write(store, update, monkeypatch):
+def test_writer_detects_a_slow_disk_and_writes_chunks_early(store, update, monkeypatch):
     monkeypatch.setattr("epochfence.rank.stripe_writer.MIN_EARLY_WRITE_BYTES", 0)
     shard = create_saved_shard({"a": np.zeros(1)})
     with ThreadPoolExecutor(1) as pool:
@@ -93,8 +93,9 @@ def test_writer_starts_early_only_after_a_slow_write(store, update, monkeypatch)
             update.seal_chunks(UpdateLink(1, "other", "", 1))
             writer.write_update(update, STRIPE)
             writer.record_computation(1e6)
-            assert writer.start_early_write(update, LINK, STRIPE) is None
+            assert not writer.is_disk_slow
             writer.record_computation(0)
+            assert writer.is_disk_slow
             discarded = writer.start_early_write(update, LINK, STRIPE)
             writer.discard_early_write(discarded)
             assert not discarded.result()[0].path.exists()

@@ -74,11 +74,10 @@ class StateWorker:
             lowest = {group: indexes[0] for group, indexes in lists.items()}
             saved = SavedStep(task.step, task.epoch, task.checksum, lowest, batch_lists=lists)
             self._callbacks.on_saved(saved)
-            return
-        self._threads.wait_for_readers()
-        if isinstance(task, work.ApplyUpdate):
+        elif isinstance(task, work.ApplyUpdate):
             self._apply_step(task)
         else:
+            self._threads.wait_for_readers()
             self._restore_state(task)
 
     def verify_state(self, request_id: int) -> None:
@@ -135,8 +134,10 @@ class StateWorker:
     def _apply_step(self, effect: work.ApplyUpdate) -> None:
         held: HeldUpdate = effect.update
         link, request_id = held.get_link(effect.link), effect.request_id
-        early_stripe = None if effect.may_fail else effect.stripe
-        early = self._writer.start_early_write(held.update, link, early_stripe)
+        start_write = partial(self._writer.start_early_write, held.update, link, effect.stripe)
+        # On a fast disk, an earlier write would only take cores from the apply.
+        early = start_write() if self._writer.is_disk_slow and not effect.may_fail else None
+        self._threads.wait_for_readers()
         reproduced = None
         try:
             if effect.is_single_group:
@@ -151,6 +152,7 @@ class StateWorker:
             self._complete(work.UpdateStored(request_id, "", 0, None))
             return
         complete_manifest = self._backend.record_applied_state(reproduced)
+        early = early or start_write()
 
         def seal_and_store() -> None:
             if held.seal_update(link):

@@ -28,7 +28,7 @@ MAX_PAUSE_SHARE = 0.5
 """Of the step's computation, so that checkpoints have the disk for at least half of the time."""
 MIN_EARLY_WRITE_BYTES = 64 << 20
 MIN_EARLY_WRITE_SHARE = 0.4
-"""Of the computation. A faster write ends in time, and would only take cores from the apply."""
+"""Of the computation. After a longer write, the next one starts before the apply."""
 
 EarlyWrite = Future[tuple[WrittenChunks | None, float]]
 """Its result has the seconds that it took."""
@@ -135,12 +135,15 @@ class StripeWriter:
             return False
         return True
 
+    @property
+    def is_disk_slow(self) -> bool:
+        return self._write_seconds > MIN_EARLY_WRITE_SHARE * self._compute_seconds
+
     def start_early_write(
         self, update: Update, link: UpdateLink, stripe: Stripe | None
     ) -> EarlyWrite | None:
-        """Let a slow disk work during the apply and the seal. See journal/early-stripe-write.md."""
-        is_slow = self._write_seconds > MIN_EARLY_WRITE_SHARE * self._compute_seconds
-        if not (stripe and is_slow and update.byte_count >= MIN_EARLY_WRITE_BYTES):
+        """Write a large update's chunks before its seal. See journal/early-stripe-write.md."""
+        if not (stripe and update.byte_count >= MIN_EARLY_WRITE_BYTES):
             return None
 
         def write_chunks() -> tuple[WrittenChunks | None, float]:
