@@ -45,6 +45,45 @@ def test_no_group_finishes_with_a_changed_input(topology, corrupt_group, index):
     assert all(future.cancelled() or future.exception(TIMEOUT_SECONDS) for future in futures)
 
 
+@pytest.mark.parametrize("topology", [Topology.DIRECT, Topology.TWO_LEVEL])
+@pytest.mark.parametrize("changed_index", [0, SIZE // 2, SIZE - 1])
+def test_range_that_equals_a_read_is_verified_without_another_pass(
+    monkeypatch, topology, changed_index
+):
+    groups, values, first = range(4), np.ones(SIZE), InputProgress([(0, 0, SIZE)])
+
+    def start_reduce(step, progress):
+        return [
+            member.start_reduce(
+                step,
+                0,
+                [Segment(FLOAT64_ENCODING, np.ones(SIZE) if group else values, np.empty(SIZE))],
+                frozenset(groups),
+                "",
+                None if group else progress,
+            )
+            for group, member in cluster.members.items()
+        ]
+
+    with closing(Cluster(groups, Tuning(topology, 2, frame_bytes=2048))) as cluster:
+        cluster.set_epoch(1)
+        for future in start_reduce(1, first):
+            future.result(TIMEOUT_SECONDS)
+        checksums = {key: [ArrayChecksum(values[key[1] : key[2]])] for key in first.read_ranges}
+        assert sum(stop - start for _, start, stop in checksums) == SIZE
+        progress, verified_ranges = InputProgress([*checksums], checksums=checksums), []
+        monkeypatch.setattr(progress, "verify_range", verified_ranges.append)
+        for future in start_reduce(2, progress):
+            future.result(TIMEOUT_SECONDS)
+        assert not verified_ranges
+        values[changed_index] = -1
+        futures = start_reduce(3, progress := InputProgress([*checksums], checksums=checksums))
+        with pytest.raises(CollectiveError, match="changed in memory"):
+            futures[0].result(TIMEOUT_SECONDS)
+    assert progress.is_corrupt
+    assert all(future.cancelled() or future.exception(TIMEOUT_SECONDS) for future in futures)
+
+
 def test_received_part_that_changes_while_it_waits_for_a_slower_group(monkeypatch):
     complete_receive, changed_headers = Operation.complete_receive, []
 

@@ -1,4 +1,5 @@
 import weakref
+from itertools import pairwise
 
 import ml_dtypes
 import numpy as np
@@ -120,3 +121,23 @@ def test_released_gradient_is_freed_and_cannot_be_reduced():
     assert not buffer.segments
     assert buffer.store_gradients(gradients)
     assert all(map(np.array_equal, buffer.segments, expected))
+
+
+def test_aligned_blocks_start_at_the_given_ranges_and_hold_the_same_values(monkeypatch):
+    monkeypatch.setattr("epochfence.state.gradients.MAX_CACHED_BYTES", 0)
+    gradients = create_gradients() | {f"small{i}": np.full(100, i, np.float32) for i in range(9)}
+    gradients["wide"] = np.arange(1500, dtype=np.float32)
+    expected, buffer = GradientBuffer(gradients), GradientBuffer(gradients)
+    assert expected.store_gradients(gradients)
+    assert buffer.store_gradients(gradients)
+    # The first two elements of segment 1 are one complex value.
+    length = len(buffer.segments[1])
+    starts = [0, 1, 2, 1_000_001, 2_000_003, length - 1950, length - 1900, length - 700]
+    ranges = [(1, *span) for span in pairwise([*starts, length])]
+    buffer.align_blocks(ranges)
+    for segment in buffer.segments:
+        segment.fill(0)
+    stored = buffer.store_gradients(gradients)
+    assert [each for each in stored.ranges if each.segment == 1] == [(1, 0, 2), *ranges[2:]]
+    assert all(entry.is_intact() for (entry,) in stored.checksums.values())
+    assert [s.tobytes() for s in buffer.segments] == [s.tobytes() for s in expected.segments]

@@ -64,26 +64,30 @@ def test_checksum_is_xxh3_64(module):
         assert compute_checksum(data[:length]) == expected
 
 
-def test_uncached_copy_writes_exactly_its_target_at_every_alignment():
+def test_uncached_copy_writes_exactly_its_target_at_every_alignment(module):
     source = np.random.default_rng(0).integers(1, 256, (1 << 20) + 9, np.uint8)
     for offset in range(65):
         for length in (*range(200), len(source) - 3):
             memory = np.zeros(length + 130, np.uint8)
-            _hashes.copy_uncached(memory[offset : offset + length].data, source[3:][:length].data)
+            module.copy_uncached(memory[offset : offset + length].data, source[3:][:length].data)
             assert np.array_equal(memory[offset : offset + length], source[3:][:length])
             assert np.count_nonzero(memory) == length
     with pytest.raises(ValueError, match="cannot copy 2 bytes to 1"):
         _hashes.copy_uncached(bytearray(1), b"ab")
 
 
+@pytest.mark.parametrize("bypasses_cache", [False, True])
 @pytest.mark.parametrize("dtype", [np.float16, ml_dtypes.bfloat16, np.float32, np.float64])
-def test_copy_returns_the_checksum_and_the_largest_magnitude(module, dtype):
+def test_copy_returns_the_checksum_and_the_largest_magnitude(module, dtype, bypasses_cache):
     generator = np.random.default_rng(0)
     for length in [*range(121, 1200, 7), 512, 1024, 100_000]:
         source = generator.standard_normal(length).astype(dtype)
-        target, size = np.zeros_like(source), source.itemsize
-        result = module.copy_floats(target.view(np.uint8), source.view(np.uint8), size)
+        memory, size = np.zeros(length + 64, dtype), source.itemsize
+        target = memory[generator.integers(33) :][:length]
+        buffers = target.view(np.uint8), source.view(np.uint8)
+        result = module.copy_floats(*buffers, size, bypasses_cache)
         assert target.tobytes() == source.tobytes()
+        assert np.count_nonzero(memory) == np.count_nonzero(source)
         largest = int(np.abs(source).view(f"u{size}").max())
         assert result == (xxhash.xxh3_64_intdigest(source.tobytes()), largest)
 

@@ -25,13 +25,21 @@ MAX_CACHED_BYTES = 16 << 20
 
 
 class _BlockProgress:
-    __slots__ = ("block", "expected", "missing_counts", "partial_sums", "stage_index")
+    __slots__ = (
+        "block",
+        "confirmed_ranges",
+        "expected",
+        "missing_counts",
+        "partial_sums",
+        "stage_index",
+    )
 
     def __init__(self, block: Block) -> None:
         self.block = block
         self.expected = block.plan.receives.copy()
         self.missing_counts = block.plan.stage_receive_counts.copy()
         self.stage_index = 0
+        self.confirmed_ranges: list[tuple[int, int, int]] = []
         self.partial_sums: list[tuple[range, Array, ArrayChecksum]] = []
 
     def find_partial_sum(self, span: range) -> tuple[range, Array, ArrayChecksum]:
@@ -317,6 +325,8 @@ class Operation:
             if hop.kind is Kind.CONTRIBUTION:
                 # Hashed now, so that the receiver detects any later change.
                 held = self._held_operands.get((hop.peer, index, hop.span.start))
+                if hop.source is Source.INPUT:
+                    self._confirm_input(progress, hop.span, payload.get_checksum())
                 if payload.get_checksum() == held:
                     data = memoryview(_CHECKSUM.pack(held))
                     payload = Payload(Kind.REUSE, index, hop.span.start, data)
@@ -328,9 +338,16 @@ class Operation:
                 priority = Priority.FIRST_COPY if is_first else Priority.FURTHER_COPY
             self._queue.add_frame(hop.peer, payload, priority)
 
+    def _confirm_input(self, progress: _BlockProgress, span: range, checksum: int) -> None:
+        block = progress.block
+        elements = (block.output_index, block.start + span.start, block.start + span.stop)
+        if self._inputs.confirm_range(elements, checksum):
+            progress.confirmed_ranges.append(elements)
+
     def _verify_inputs(self, index: int) -> None:
+        confirmed = self._progress[index].confirmed_ranges
         for elements, element_count in self._overlaps.pop(index, ()):
-            if self.reduction.record_read(elements, element_count):
+            if elements not in confirmed and self.reduction.record_read(elements, element_count):
                 self.has_corrupt_input |= not self._inputs.verify_range(elements)
 
     def _sum_operands(self, progress: _BlockProgress, stage: Stage, span: range) -> int | None:
@@ -349,7 +366,9 @@ class Operation:
         divisor = self.reduction.divisor if stage.is_final_sum else None
         *checksums, sum_checksum = plan.encoding.sum_and_hash(operands, output, divisor)
         if stage.local_operand is not None:
-            del checksums[stage.local_index]
+            local_checksum = checksums.pop(stage.local_index)
+            if stage.local_operand is Source.INPUT:
+                self._confirm_input(progress, span, local_checksum)
         is_intact = checksums == [operand.checksum for operand, _ in received]
         if stage.local_operand is Source.PARTIAL:
             is_intact &= progress.find_partial_sum(span)[2].is_intact()

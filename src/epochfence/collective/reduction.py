@@ -54,6 +54,13 @@ class InputProgress:
     checksums: dict[tuple[int, int, int], list[ArrayChecksum]] = field(default_factory=dict)
     """By range, the arrays that are verified once an operation has read all its elements."""
     is_corrupt: bool = False
+    read_ranges: list[tuple[int, int, int]] = field(default_factory=list)
+    """What operations have hashed in one piece. Such a range needs no pass of `verify_range`."""
+
+    def confirm_range(self, elements: tuple[int, int, int], checksum: int) -> bool:
+        """Return whether `elements`, which were read with `checksum`, are one intact range."""
+        self.read_ranges.append(elements)
+        return [entry.checksum for entry in self.checksums.get(elements, ())] == [checksum]
 
     def verify_range(self, elements: tuple[int, int, int]) -> bool:
         is_intact = all(entry.is_intact() for entry in self.checksums.get(elements, ()))

@@ -1,6 +1,7 @@
 /* One step of Adam in one pass over memory, with every rounding of torch's separate operations. */
 
 #include "native.h"
+#define SUM_PREFETCH_BYTES 0 /* `step_bytes` prefetches. */
 #include "xxh3.h"
 
 #include <fenv.h>
@@ -73,6 +74,22 @@ INLINED void step_elements(void *parameters, void *first_moments, void *second_m
     }
 }
 
+INLINED void step_range(uint8_t *const *data, Py_ssize_t start, Py_ssize_t byte_count,
+                        Scalars scalars, bool is_bfloat16) {
+    step_elements(data[PARAMETER] + start, data[FIRST_MOMENT] + start, data[SECOND_MOMENT] + start,
+                  data[GRADIENT] + start, byte_count / (is_bfloat16 ? 2 : 4), scalars, is_bfloat16);
+}
+
+/* One prefetch per line lets the loads overlap the divisions, which take about as long. */
+INLINED void step_bytes(uint8_t *const *data, Py_ssize_t start, Py_ssize_t stop, Scalars scalars,
+                        bool is_bfloat16) {
+    for (; stop - start >= CACHE_LINE_BYTES; start += CACHE_LINE_BYTES) {
+        for (int k = 0; k < BUFFER_COUNT; k++) __builtin_prefetch(data[k] + start + BLOCK_BYTES);
+        step_range(data, start, CACHE_LINE_BYTES, scalars, is_bfloat16);
+    }
+    step_range(data, start, stop - start, scalars, is_bfloat16);
+}
+
 /* Each output's blocks are hashed as soon as they are complete, from the first-level cache. */
 INLINED void step_piece(Task *task, const Piece *piece) {
     SumBlock *sum_block = select_sum_block();
@@ -83,11 +100,8 @@ INLINED void step_piece(Task *task, const Piece *piece) {
         block_starts[k] = piece->offsets[k] < 0 ? size : -piece->offsets[k] & (BLOCK_BYTES - 1);
     for (Py_ssize_t start = 0; start < size; start += BLOCK_BYTES) {
         Py_ssize_t count = Py_MIN(BLOCK_BYTES, size - start);
-        uint8_t *parameters = data[PARAMETER] + start, *gradients = data[GRADIENT] + start;
-        uint8_t *first = data[FIRST_MOMENT] + start, *second = data[SECOND_MOMENT] + start;
-        if (piece->is_bfloat16)
-            step_elements(parameters, first, second, gradients, count / 2, piece->scalars, true);
-        else step_elements(parameters, first, second, gradients, count / 4, piece->scalars, false);
+        if (piece->is_bfloat16) step_bytes(data, start, start + count, piece->scalars, true);
+        else step_bytes(data, start, start + count, piece->scalars, false);
         for (int k = 0; k < OUTPUT_COUNT; k++) {
             if (block_starts[k] + BLOCK_BYTES > start + count) continue;
             Py_ssize_t offset = piece->offsets[k] + block_starts[k], index = offset / BLOCK_BYTES;

@@ -30,6 +30,15 @@ static inline const uint8_t *read_bytes(Cursor *cursor, Py_ssize_t byte_count, u
     return scratch;
 }
 
+static inline void accumulate_blocks(Lanes *accumulators, const Lanes *sums, Py_ssize_t count) {
+    Lanes total = *accumulators;
+    for (const Lanes *sum = sums; sum < sums + count; sum++) {
+        __builtin_prefetch((const void *)((uintptr_t)sum + PREFETCH_BYTES), 0, 2);
+        accumulate_block(&total, sum);
+    }
+    *accumulators = total;
+}
+
 VECTORIZED static Lanes accumulate_pieces(const Py_buffer *views, Py_ssize_t byte_count,
                                           Py_ssize_t offset, Parity *parity,
                                           const uint8_t *is_recorded, const SumRange *sums) {
@@ -39,15 +48,21 @@ VECTORIZED static Lanes accumulate_pieces(const Py_buffer *views, Py_ssize_t byt
     Cursor cursor = {views, 0}, previous = cursor;
     Py_ssize_t block_count = (byte_count - 1) / BLOCK_BYTES, index = offset / BLOCK_BYTES;
     for (Py_ssize_t end = index + block_count; index < end; index++) {
-        previous = cursor;
         if (is_recorded && is_recorded[index]) {
+            Py_ssize_t stop = Py_MIN(end, (index / PAGE_BLOCK_COUNT + 1) * PAGE_BLOCK_COUNT);
+            const uint8_t *gap = memchr(is_recorded + index, false, stop - index);
+            Py_ssize_t count = gap ? gap - (is_recorded + index) : stop - index;
+            accumulate_blocks(&accumulators, get_block_sum(sums, index), count);
+            read_bytes(&cursor, (count - 1) * BLOCK_BYTES, NULL);
+            previous = cursor;
             read_bytes(&cursor, BLOCK_BYTES, NULL);
-            memcpy(&sum, get_block_sum(sums, index), sizeof sum);
+            index += count - 1;
         } else {
+            previous = cursor;
             const uint8_t *block = read_bytes(&cursor, BLOCK_BYTES, scratch);
             sum_block(block, &sum, get_columns(parity, index * BLOCK_BYTES));
+            accumulate_block(&accumulators, &sum);
         }
-        accumulate_block(&accumulators, &sum);
     }
     /* The last stripe can begin in the previous block. */
     Py_ssize_t last_bytes = byte_count - block_count * BLOCK_BYTES;
@@ -143,6 +158,7 @@ static PyObject *copy_uncached(PyObject *module, PyObject *arguments) {
 #define FIND_LARGEST(type)                                                       \
     do {                                                                         \
         type result = (type)largest, value;                                      \
+        _Pragma("GCC unroll 8")                                                  \
         for (size_t i = 0; i < byte_count / sizeof value; i++) {                 \
             memcpy(&value, block + i * sizeof value, sizeof value);              \
             value &= (type)-1 >> 1;                                              \
@@ -160,36 +176,49 @@ static inline __attribute__((always_inline)) uint64_t find_largest(
 
 /* Both results describe `target`, even if another thread changes `source`. */
 VECTORIZED static uint64_t copy_blocks(uint8_t *target, const uint8_t *source, Py_ssize_t byte_count,
-                                       int item_bytes, uint64_t *largest) {
+                                       int item_bytes, bool bypasses_cache, uint64_t *largest) {
     SumBlock *sum_block = select_sum_block();
     Lanes accumulators = INITIAL_ACCUMULATORS, sum;
-    for (Py_ssize_t start = 0;; start += BLOCK_BYTES) {
-        Py_ssize_t count = Py_MIN(BLOCK_BYTES, byte_count - start);
-        if (source != target) {
+    /* With `bypasses_cache`, this has the previous block's last stripe, and then the block. */
+    _Alignas(STRIPE_BYTES) uint8_t scratch[STRIPE_BYTES + BLOCK_BYTES];
+    for (Py_ssize_t start = 0, stored_bytes = 0;; start += BLOCK_BYTES) {
+        Py_ssize_t count = Py_MIN(BLOCK_BYTES, byte_count - start), end = start + count;
+        uint8_t *block = bypasses_cache ? scratch + STRIPE_BYTES : target + start;
+        if (source + start != block) {
             for (int i = 0; i < BLOCK_BYTES; i += STRIPE_BYTES)
                 __builtin_prefetch(source + start + i + PREFETCH_BYTES, 0, 2);
-            memmove(target + start, source + start, count);
+            memmove(block, source + start, count);
         }
-        *largest = find_largest(target + start, count, item_bytes, *largest);
-        if (start + count == byte_count) {
-            accumulate_last_block(&accumulators, target + start, count);
+        if (bypasses_cache) {
+            /* A line that spans two blocks is stored with the second. */
+            Py_ssize_t stop = end - (end < byte_count ? (uintptr_t)target % CACHE_LINE_BYTES : 0);
+            store_past_cache(target + stored_bytes, block + (stored_bytes - start), stop - stored_bytes);
+            stored_bytes = stop;
+        }
+        *largest = find_largest(block, count, item_bytes, *largest);
+        if (end == byte_count) {
+            fence_stores();
+            accumulate_last_block(&accumulators, block, count);
             return compute_low_word(&accumulators, byte_count);
         }
-        sum_block(target + start, &sum, NULL);
+        sum_block(block, &sum, NULL);
         accumulate_block(&accumulators, &sum);
+        if (bypasses_cache) memcpy(scratch, scratch + BLOCK_BYTES, STRIPE_BYTES);
     }
 }
 
 static PyObject *copy_floats(PyObject *module, PyObject *arguments) {
     Py_buffer target, source;
-    int item_bytes;
-    if (!PyArg_ParseTuple(arguments, "w*y*i", &target, &source, &item_bytes)) return NULL;
+    int item_bytes, bypasses_cache;
+    if (!PyArg_ParseTuple(arguments, "w*y*ip", &target, &source, &item_bytes, &bypasses_cache))
+        return NULL;
     PyObject *result = NULL;
     if (target.len == source.len && target.len >= MIN_LONG_BYTES &&
         (item_bytes == 2 || item_bytes == 4 || item_bytes == 8) && !(target.len % item_bytes)) {
         uint64_t largest = 0;
         PyThreadState *thread = release_gil(target.len);
-        uint64_t checksum = copy_blocks(target.buf, source.buf, target.len, item_bytes, &largest);
+        uint64_t checksum =
+            copy_blocks(target.buf, source.buf, target.len, item_bytes, bypasses_cache, &largest);
         restore_gil(thread);
         result = Py_BuildValue("KK", (unsigned long long)checksum, (unsigned long long)largest);
     } else {

@@ -107,7 +107,9 @@ def find_magnitude(values: Array) -> float:
     return _decode_magnitude(max(largest_positive, largest_negative), values.dtype)
 
 
-def copy_floats(target: Array, source: Array) -> tuple[float, ArrayChecksum]:
+def copy_floats(
+    target: Array, source: Array, *, bypasses_cache: bool = False
+) -> tuple[float, ArrayChecksum]:
     """Copy `source`, which may be `target`, and return the copy's magnitude and checksum.
 
     Both arrays are flat, contiguous and of one dtype. This makes one pass over memory.
@@ -116,7 +118,7 @@ def copy_floats(target: Array, source: Array) -> tuple[float, ArrayChecksum]:
         target[:] = source
         return find_magnitude(target), ArrayChecksum(target)
     checksum, bits = _hashes.copy_floats(
-        target.view(np.uint8), source.view(np.uint8), target.itemsize
+        target.view(np.uint8), source.view(np.uint8), target.itemsize, bypasses_cache
     )
     return _decode_magnitude(bits, target.dtype), ArrayChecksum(target, checksum)
 

@@ -2,10 +2,12 @@
 
 import math
 import re
+from bisect import bisect_left
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from functools import cache
-from itertools import groupby
+from itertools import groupby, pairwise
+from operator import itemgetter
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -36,6 +38,8 @@ BLOCK_BYTES = 4 << 20
 """The unit of a copy, of its checksum and of its release to the all-reduce."""
 MIN_PARALLEL_PIECE_BYTES = 256 << 10
 """With smaller pieces, threads spend their time handing over the GIL."""
+MAX_CACHED_BYTES = 64 << 20
+"""A larger buffer leaves the CPU's cache between two steps, so a copy to it bypasses the cache."""
 MAX_PLANS_PER_TENSOR = 2
 """Bounds the cache for a program that splits its submissions differently in each step."""
 _SUM_DTYPES = ("float32", "float64", "complex64", "complex128")
@@ -267,10 +271,30 @@ class GradientBuffer:
     def release_memory(self) -> None:
         """Discard the stored gradient, and free the buffer that the next update would reuse."""
         self.segments: list[Array] = []
+        self._boundaries: dict[int, list[int]] = {}
+        """By segment, the ascending indexes at which a block must start."""
+        self._discard_plans()
+        self._pool, self._sparse_pool = BufferPool(max_free_count=1), BufferPool(max_free_count=1)
+
+    def _discard_plans(self) -> None:
         self._plans: dict[tuple[str, ...], _Plan] = {}
         self._last_plan: _Plan | None = None
         self._planned_tensor_count = 0
-        self._pool, self._sparse_pool = BufferPool(max_free_count=1), BufferPool(max_free_count=1)
+
+    def align_blocks(self, ranges: Collection[tuple[int, int, int]]) -> None:
+        """Start later blocks where `ranges` start, if the buffer is large.
+
+        An all-reduce that reads exactly one block then verifies it without another pass.
+        """
+        if self.byte_count <= MAX_CACHED_BYTES or not ranges:
+            return
+        boundaries = {
+            segment: sorted({start for _, start, _ in run})
+            for segment, run in groupby(sorted(ranges), itemgetter(0))
+        }
+        if boundaries != self._boundaries:
+            self._boundaries = boundaries
+            self._discard_plans()
 
     def _find_plan(self, names: Collection[str]) -> _Plan | None:
         """Keys that are the last plan's own objects need no hashing."""
@@ -334,13 +358,18 @@ class GradientBuffer:
             values = self.segments[segment]
             is_quantized = isinstance(self.encodings[segment], QuantizedEncoding)
             block_size = BLOCK_BYTES // (4 * UNIT_LENGTH if is_quantized else values.itemsize)
-            for start in range(first, end, block_size):
-                stop = min(end, start + block_size)
+            is_divisible = dtype == values.dtype and not is_quantized  # Unlike a complex value.
+            boundaries = self._boundaries.get(segment, []) if is_divisible else []
+            inner = boundaries[bisect_left(boundaries, first) : bisect_left(boundaries, end)]
+            spans = pairwise((first, *inner, end))
+            starts = [start for span in spans for start in range(*span, block_size)]
+            for start, stop in pairwise((*starts, end)):
                 piece = values[start:stop].view(dtype)
                 if (start, stop) == (first, end) and not is_quantized:
                     piece = piece.reshape(shape)
                 last = blocks[-1].elements if blocks else None
-                if last and last[::2] == (segment, start) and start - last.start < block_size:
+                is_adjacent = last and last[::2] == (segment, start) and start not in inner
+                if last and is_adjacent and start - last.start < block_size:
                     blocks[-1].elements = ElementRange(segment, last.start, stop)
                 else:
                     blocks.append(_Block(ElementRange(segment, start, stop), []))
@@ -369,7 +398,7 @@ class GradientBuffer:
         if (plan := self._find_plan(arrays)) is None:
             names = tuple(arrays)
             if self._planned_tensor_count + len(names) > MAX_PLANS_PER_TENSOR * len(self._slots):
-                self._plans, self._planned_tensor_count = {}, 0
+                self._discard_plans()
             slots = [self._slots[name] for name in names]
             distinct_shapes = {slot.shape: slot.shape for slot in slots}  # These stay in the cache.
             shapes = tuple(distinct_shapes[slot.shape] for slot in slots)
@@ -405,7 +434,9 @@ class GradientBuffer:
                 return largest, ArrayChecksum(target)
             is_numeric = not isinstance(encoding, MaximumEncoding | BinnedEncoding)
             if is_numeric and (source := block.find_source(values, target)) is not None:
-                return copy_floats(target, source)
+                return copy_floats(
+                    target, source, bypasses_cache=self.byte_count > MAX_CACHED_BYTES
+                )
             with np.errstate(all="ignore"):
                 for run in block.runs:
                     run.store_arrays(values)

@@ -67,10 +67,10 @@ class ArrayChecksum:
     def __init__(self, array: Array, checksum: int | None = None) -> None:
         """`checksum` is the array's XXH3-64, if the caller has it."""
         self._data = array.reshape(-1).view(np.uint8).data
-        self._checksum = compute_checksum(self._data) if checksum is None else checksum
+        self.checksum = compute_checksum(self._data) if checksum is None else checksum
 
     def is_intact(self) -> bool:
-        return compute_checksum(self._data) == self._checksum
+        return compute_checksum(self._data) == self.checksum
 
 
 class BufferPool:

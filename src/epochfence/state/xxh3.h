@@ -16,6 +16,9 @@
 #error "the hash loops need a little-endian CPU"
 #endif
 
+#ifndef SUM_PREFETCH_BYTES
+#define SUM_PREFETCH_BYTES PREFETCH_BYTES
+#endif
 #define STRIPE_BYTES 64
 #define BLOCK_BYTES 1024
 #define BLOCK_STRIPE_COUNT (BLOCK_BYTES / STRIPE_BYTES)
@@ -78,7 +81,8 @@ static void sum_block_portably(const uint8_t *block, Lanes *sum, uint8_t *column
             Vector values = {0}, products = {0};                                                  \
             for (int k = 0; k < BLOCK_STRIPE_COUNT; k++) {                                        \
                 size_t offset = k * STRIPE_BYTES + part;                                          \
-                if (!part) __builtin_prefetch(block + offset + PREFETCH_BYTES, 0, 2);             \
+                if (SUM_PREFETCH_BYTES && !part)                                                  \
+                    __builtin_prefetch(block + offset + SUM_PREFETCH_BYTES, 0, 2);                \
                 Vector value = prefix##_loadu_##suffix((const void *)(block + offset));           \
                 Vector keyed = value ^ prefix##_loadu_##suffix((const void *)(SECRET + 8 * k + part)); \
                 products = prefix##_add_epi64(                                                    \
@@ -125,9 +129,12 @@ static const Lanes INITIAL_ACCUMULATORS = {{
 
 /* For every block but the input's last. */
 static inline void accumulate_block(Lanes *restrict accumulators, const Lanes *restrict sum) {
-    for (int i = 0; i < 8; i++) {
-        uint64_t value = accumulators->lanes[i] + sum->lanes[i];
-        accumulators->lanes[i] = (value ^ value >> 47 ^ load_word(SECRET + 128 + 8 * i)) * 0x9e3779b1;
+    /* GCC does not vectorize a loop with this multiplication. */
+    typedef uint64_t Words __attribute__((vector_size(32), aligned(1), may_alias));
+    for (int i = 0; i < 8; i += 4) {
+        Words value = *(Words *)(accumulators->lanes + i) + *(const Words *)(sum->lanes + i);
+        value ^= value >> 47 ^ *(const Words *)(SECRET + 128 + 8 * i);
+        *(Words *)(accumulators->lanes + i) = value * 0x9e3779b1;
     }
 }
 
