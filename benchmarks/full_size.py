@@ -27,7 +27,8 @@ from typing import Any
 import numpy as np
 from full_size_member import LAYER_BYTES
 
-FIRST_MEASURED_STEP = 3
+FIRST_MEASURED_STEP = 5
+"""Earlier steps grow the heap and allocate the disk's reserve, which takes seconds on tmpfs."""
 TIMEOUT_SECONDS = 300
 STEPS_AFTER_REJOIN = 3
 EXIT_SECONDS = 2
@@ -183,6 +184,7 @@ def measure_job(mode: str, parent: str | None, options: argparse.Namespace) -> d
             "mode": parent or mode,
             "step_seconds": round(statistics.median(intervals), 3),
             "steps": intervals,
+            "first_steps": list_intervals(job.wait_for_steps(1, FIRST_MEASURED_STEP - 1)),
             "start_seconds": round(job.wait_for_event(kind="step")["time"] - job.start_time, 1),
             "updates_per_step": round(statistics.median(written) / update_bytes, 3),
         }
@@ -247,12 +249,16 @@ def main() -> None:
             result = measure_job("epochfence", os.path.abspath(parent), options)
             if ddp:
                 memory_rate = measure_memory_rate()
-                byte_count = SERIAL_GRADIENT_COUNT * options.layer_count * LAYER_BYTES
+                update_bytes = options.layer_count * LAYER_BYTES
+                byte_count = SERIAL_GRADIENT_COUNT * update_bytes
                 roofline = options.compute_seconds + options.groups * byte_count / memory_rate
+                write_rate = measure_write_rate(parent, options)
+                stripe_bytes = options.groups * result["updates_per_step"] * update_bytes
+                roofline = max(roofline, stripe_bytes / write_rate / 1e9)
                 summary = {
                     "memory_gb_per_second": round(memory_rate / 1e9),
                     "rooflines": round(result["step_seconds"] / roofline, 3),
-                    "write_gb_per_second": round(measure_write_rate(parent, options), 2),
+                    "write_gb_per_second": round(write_rate, 2),
                     "start_ratio": round(result["start_seconds"] / ddp["start_seconds"], 2),
                     "step_ratio": round(result["step_seconds"] / ddp["step_seconds"], 3),
                 }

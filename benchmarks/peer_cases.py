@@ -48,9 +48,13 @@ class CaseSettings:
 
 
 def measure_step(settings: CaseSettings) -> Iterator[Sample]:
-    bare_seconds = measure_bare_loop(
-        settings.job.workload, settings.job.group_count, WARM_UP_STEP_COUNT + settings.step_count
-    )[WARM_UP_STEP_COUNT:]
+    loop = (
+        settings.job.workload,
+        settings.job.group_count,
+        WARM_UP_STEP_COUNT + settings.step_count,
+    )
+    bare_seconds = measure_bare_loop(*loop)[WARM_UP_STEP_COUNT:]
+    roofline_seconds = measure_bare_loop(*loop, is_roofline=True)[WARM_UP_STEP_COUNT:]
     with run_job(settings.job) as job:
         step_seconds = job.measure_steps(settings.step_count)
     yield {
@@ -60,6 +64,8 @@ def measure_step(settings: CaseSettings) -> Iterator[Sample]:
         "bare_step_seconds": statistics.median(bare_seconds),
         "mean_bare_step_seconds": statistics.fmean(bare_seconds),
         "ratio_to_bare": job.step_seconds / statistics.median(bare_seconds),
+        "roofline_seconds": statistics.median(roofline_seconds),
+        "rooflines": job.step_seconds / statistics.median(roofline_seconds),
     }
 
 

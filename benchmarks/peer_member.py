@@ -16,6 +16,7 @@ import numpy as np
 from all_reduce import EpochfenceReducer, Vector
 
 from epochfence import Replica
+from epochfence.state.layout import Layout
 from epochfence.transport.sockets import create_listener
 
 MIB = 1 << 20
@@ -117,22 +118,40 @@ def run_member(workload: Workload) -> None:
 
 
 def _run_bare_member(
-    workload: Workload, listeners: list[socket.socket], step_count: int, group: int
+    workload: Workload,
+    listeners: list[socket.socket],
+    step_count: int,
+    is_roofline: bool,
+    group: int,
 ) -> list[float]:
     state, source = create_state(workload), GradientSource(workload, group)
     reduce = EpochfenceReducer(group, listeners, "default")
-    mean, end_times = np.empty_like(source.gradient), []
+    hash_parameters = Layout({"parameters": state["parameters"]}).compute_manifest
+    mean, end_times = np.ones_like(source.gradient), []
     for step in range(1, step_count + 1):
-        reduce(source.compute_gradient(step), mean)
+        gradient = source.compute_gradient(step)
+        if is_roofline:
+            hash_parameters()
+            reduce(gradient[:1], mean[:1])
+        else:
+            reduce(gradient, mean)
         apply_update(state, {"bucket.0": mean}, step)
+        if is_roofline:
+            hash_parameters()
         end_times.append(time.monotonic())
     return end_times
 
 
-def measure_bare_loop(workload: Workload, group_count: int, step_count: int) -> list[float]:
-    """Return the durations of `step_count` steps of compute, all-reduce and update."""
+def measure_bare_loop(
+    workload: Workload, group_count: int, step_count: int, *, is_roofline: bool = False
+) -> list[float]:
+    """Return the durations of `step_count` steps of compute, all-reduce and update.
+
+    With `is_roofline`, a step has only what cannot overlap a computation: a checksum of the
+    parameters, a barrier, the update and another checksum.
+    """
     listeners = [create_listener("127.0.0.1", [0], "") for _ in range(group_count)]
-    run = partial(_run_bare_member, workload, listeners, step_count + 1)
+    run = partial(_run_bare_member, workload, listeners, step_count + 1, is_roofline)
     with multiprocessing.get_context("spawn").Pool(group_count) as pool:
         end_times = pool.map_async(run, range(group_count), 1).get(BARE_LOOP_TIMEOUT_SECONDS)
     for listener in listeners:
