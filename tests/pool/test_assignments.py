@@ -257,3 +257,19 @@ def test_takeover_during_a_cold_start_keeps_the_vacancies():
     pool.update_report("first", is_resuming=False)
     pool.run_for(1)
     assert pool.get_positions()["spare"] == 2
+
+
+@pytest.mark.parametrize("has_job", [False, True])
+def test_standby_that_knows_no_job_fills_no_vacancy(has_job):
+    """The active service has assigned these positions to machines that the standby has not met."""
+    pool = ScriptedPool(JobView(2, 2, standby_address=Address("standby", 1)), group_size=2)
+    pool.connect_machine(MachineRecord("spare"), standby_count=2)
+    pool.run_for(10)
+    record = create_record("leader", 0) if has_job else MachineRecord("leader", position=0)
+    pool.connect_machine(record, has_trained=has_job)
+    pool.run_for(2)
+    assert pool.get_positions() == {"spare": None, "leader": 0}
+    assert not pool.reports["spare"].record.runs_standby
+    pool.connect_machine(replace(record, machine_id="other", position=2, recorded_epochs={}))
+    pool.run_for(10)
+    assert (pool.get_positions()["spare"] == 1) == has_job

@@ -29,6 +29,8 @@ class ServiceLocator:
         self.address = quorum[0] if quorum else None
         """The preferred one of the services that answered last. It may be a standby."""
         self.backoff = ConnectionBackoff()
+        self.active_at = -math.inf
+        """At this time, the last status of an active service arrived."""
         self._has_found_job = False
         self._refusal_count = 0
         self.aggregator: Address | None = None
@@ -100,6 +102,7 @@ class ServiceLocator:
         """Update `address`. It stays if no service answers. `skipped` is not asked."""
         if len(self.known.get_addresses()) == 1:
             return
+        is_confirmed = time.monotonic() - self.active_at < STRAGGLER_SECONDS
         answers: dict[Address, ServiceInfo] = {}
         refusing_addresses: list[Address] = []
         tasks: dict[Address, asyncio.Task[None]] = {}
@@ -125,6 +128,7 @@ class ServiceLocator:
                 )
                 if not done:
                     break
+            is_slow = self.address in tasks and not tasks[self.address].done()
         finally:
             for task in tasks.values():
                 task.cancel()
@@ -134,6 +138,8 @@ class ServiceLocator:
         if refusing_addresses and not self._has_found_job:
             self.address = refusing_addresses[0]  # The caller's own request reports the refusal.
             return
+        if is_confirmed and is_slow and not any(info.is_active for info in answers.values()):
+            return  # A move would split the launchers between two pools and two rendezvous.
         # One service may have two addresses, and a change would interrupt the rendezvous.
         self.address = max(
             answers, key=lambda a: (answers[a].preference, a == self.address), default=self.address

@@ -197,7 +197,8 @@ class PoolMachine:
         seconds = RECONNECT_SECONDS + get_refresh_seconds(view.group_count, rank_count)
         if is_cold and not self._is_cold:
             self._reserved_until = now + COLD_START_SECONDS
-        elif was_empty and present and not is_new:
+        # A standby creates no job, and cannot see the assignments of the service that does.
+        elif view.standby_address if is_new else (was_empty and present):
             self._reserved_until = now + seconds
         if present and all(machine.report.is_resuming for machine in present):
             # The job may resume, and change its service, before the last machines have booted.
