@@ -308,6 +308,7 @@ class IncidentTracker:
         self._store_clock(state, shifted)
         if not is_ongoing:
             self.open_incidents, self._mark = [], shifted
+            self._meter.record_gap()
 
     def _get_open_stall(self) -> _OpenIncident | None:
         return next((opened for opened in reversed(self.open_incidents) if opened.stall_kind), None)
