@@ -271,6 +271,22 @@ def test_learner_heals_from_another_learner(create_job):
     assert second.healer.get_progress().missing == ""
 
 
+def test_fetch_update_offers_the_chunks_that_it_has_obtained(create_job, monkeypatch):
+    job = create_job(5)
+    checksum = job.run_steps(1).update_checksums[0]
+    healer, offered = job.add_member(5).healer, []
+    catalog, add_update = healer._server.catalog, healer._server.add_update
+
+    def record_and_add(update):
+        offered.extend(len(copy.locations) for copy in catalog.find_copies(update.manifest))
+        add_update(update)
+
+    monkeypatch.setattr(healer._server, "add_update", record_and_add)
+    sources = job.create_command().sources
+    update = healer.fetch_update(checksum, JOB_ID, 1, sources, threading.Event(), None)
+    assert offered == [update.manifest.chunk_count]
+
+
 def test_fetch_update_reads_stripes_or_is_cancelled(create_job):
     job = create_job(5)
     checksum = job.run_steps(1).update_checksums[0]

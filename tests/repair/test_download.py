@@ -1,13 +1,13 @@
 """Copies of missing results between members in one process."""
 
-import asyncio
 import random
 import threading
 import time
-from contextlib import ExitStack
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+from jobs.support import wait_for_result
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
@@ -15,8 +15,7 @@ from epochfence.protocol.records import Address
 from epochfence.repair import download
 from epochfence.repair.coverage import Coverage
 from epochfence.repair.download import ResultDownload
-from epochfence.repair.server import AttemptKey, Results, ResultServer
-from epochfence.transport.listener import accept_clients
+from epochfence.repair.server import AttemptKey, Results
 from epochfence.transport.sockets import create_listener
 
 TOKEN, KEY = "token", AttemptKey("job", 3, 1, 7)
@@ -31,37 +30,6 @@ def create_results(parts, key=KEY):
         values = outputs[segment][start : start + count] = UPDATE[segment][start : start + count]
         spans.append((segment, start, count, xxh3_64_intdigest(values.tobytes())))
     return Results(key, outputs, spans)
-
-
-@pytest.fixture
-def serve_results():
-    loop = asyncio.new_event_loop()
-    (thread := threading.Thread(target=loop.run_forever)).start()
-
-    async def cancel_tasks():
-        tasks = asyncio.all_tasks() - {asyncio.current_task()}
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
-
-    def start_server(results):
-        server, listener = ResultServer(), create_listener("127.0.0.1", [0], TOKEN)
-        server.results = results
-        resources.callback(server.close)
-        resources.enter_context(listener)
-
-        async def pass_socket(accepted, _channel):
-            server.accept(accepted)
-
-        asyncio.run_coroutine_threadsafe(accept_clients(listener, TOKEN, pass_socket), loop)
-        return Address(*listener.getsockname())
-
-    with ExitStack() as resources:
-        yield start_server
-        asyncio.run_coroutine_threadsafe(cancel_tasks(), loop).result(60)
-    loop.call_soon_threadsafe(loop.stop)
-    thread.join()
-    loop.close()
 
 
 def download_results(own, addresses):
@@ -110,6 +78,29 @@ def test_slice_and_its_parts_are_not_both_requested(serve_results, monkeypatch):
 def test_slice_is_requested_whole_if_no_source_has_its_missing_part(serve_results):
     source = create_results([(0, 0, 400_000), WITHHELD])
     assert download_results(create_results(QUARTERS[1:]), [serve_results(source)])
+
+
+def test_result_of_another_column_arrives_through_its_relay(serve_results):
+    """The relay starts its repair only once the member has copied all that it had before."""
+    owner = create_results(QUARTERS[2:])
+    relay, own = create_results([QUARTERS[1], WITHHELD]), create_results(QUARTERS[:1])
+    relay_sources = {0: serve_results(own), 1: serve_results(owner)}
+    with ThreadPoolExecutor() as pool:
+        repair = ResultDownload(own, {0: serve_results(relay)}, TOKEN, [])
+        spans = pool.submit(repair.complete_results)
+        wait_for_result(lambda: not np.isnan(own.outputs[1]).any(), poll_seconds=0.005)
+        assert ResultDownload(relay, relay_sources, TOKEN, QUARTERS[2:]).complete_results()
+        assert spans.result()
+    assert all(map(np.array_equal, own.outputs, UPDATE))
+
+
+@pytest.mark.parametrize(("relayed", "is_lost"), [(QUARTERS[2], False), (QUARTERS[3], True)])
+def test_only_its_relay_reports_a_result_as_lost(serve_results, monkeypatch, relayed, is_lost):
+    monkeypatch.setattr(download, "RELAY_TIMEOUT_SECONDS", 0.1)
+    sources = {0: serve_results(create_results([*QUARTERS[:3], WITHHELD]))}
+    repair = ResultDownload(create_results([]), sources, TOKEN, [relayed])
+    assert repair.complete_results() is None
+    assert repair.is_result_lost == is_lost
 
 
 def test_update_is_incomplete_without_the_withheld_block(serve_results):

@@ -10,7 +10,7 @@ from functools import partial
 
 import numpy as np
 
-from epochfence.collective.frames import BEFORE_FIRST_STEP, OperationKey, hash_text
+from epochfence.collective.frames import BEFORE_FIRST_STEP, Kind, OperationKey, hash_text
 from epochfence.collective.lane import Lane
 from epochfence.collective.lane_pool import LanePool
 from epochfence.collective.plans import split_range
@@ -23,7 +23,7 @@ from epochfence.collective.reduction import (
     Segment,
 )
 from epochfence.collective.send_meter import SendMeter
-from epochfence.collective.topology import Topology, Tuning, count_variants, get_plan
+from epochfence.collective.topology import Plan, Topology, Tuning, count_variants, get_plan
 from epochfence.protocol.failure_domains import Sites
 from epochfence.protocol.records import Address, InheritedSlices
 from epochfence.state.memory import Array, shorten_switch_interval
@@ -37,7 +37,8 @@ ready and sends the last one after the backward pass (journal/gradient-compressi
 TARGET_BLOCK_COUNT = 64
 RECEIVING_SECONDS = 0.6
 MAX_FULL_REPAIR_GROUPS = 40
-"""Among more groups, a repair connects only to its own neighbors and to those of the lost ones."""
+"""Among more groups, a repair connects only to its own neighbors and to those of the lost ones,
+which relay the results of their columns."""
 
 
 def _iter_block_ranges(
@@ -70,6 +71,8 @@ class Collective:
         self._send_meter = SendMeter()
         self._segments: list[Segment] = []
         """Those of an operation that waits for its outputs."""
+        self._block_plans: list[tuple[Plan, int, int]] = []
+        """Of the last operation if it is resumable, each with its segment and first element."""
         self._key: OperationKey = (0, BEFORE_FIRST_STEP, 0, 0)
         self._reduction: Reduction | None = None
 
@@ -181,6 +184,7 @@ class Collective:
         reduction = Reduction(
             key, layout, divisor, lane_count, self._abort_lanes, sum_count, is_resumable
         )
+        self._block_plans = [(b.plan, b.output_index, b.start) for b in blocks if is_resumable]
         outputs = [segment.output for segment in segments if segment.output is not None]
         is_early = len(outputs) < len(segments)
         assert is_resumable or not is_early, "only a resumable operation may lack its outputs"
@@ -218,6 +222,21 @@ class Collective:
                 groups, lost, slice_groups, self._sites
             )
         return neighbors - lost_groups - {self._group}
+
+    def list_relayed_ranges(self) -> list[tuple[int, int, int]] | None:
+        """Return the segment, start and length of each result that a repair passes on to its row.
+
+        None means that every member's `find_result_holders` has all survivors.
+        """
+        if len(self._groups) <= MAX_FULL_REPAIR_GROUPS:
+            return None
+        return [
+            (segment, start + hop.span.start, len(hop.span))
+            for plan, segment, start in self._block_plans
+            for stage in plan.stages[:-1]
+            for hop in stage.receives
+            if hop.kind is Kind.RESULT
+        ]
 
     def release_memory(self) -> None:
         """Free the operands that were kept for a repeated operation."""

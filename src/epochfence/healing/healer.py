@@ -121,6 +121,8 @@ class Healer:
             if held is not None:
                 staging.copy_matching_chunks(held.data)
             self._fetched = weakref.ref(staging)
+            # Few members may hold the update, so the others relay its chunks.
+            self._server.catalog.publish_chunks(staging)
 
         with self._open_fetcher(job_id, epoch, sources) as fetcher:
             try:

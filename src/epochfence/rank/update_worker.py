@@ -297,12 +297,14 @@ class UpdateWorker:
         holders = self._collective.find_result_holders(set(effect.lost_groups))
         # A small all-reduce beside a large one of another rank has usually ended.
         sources = {g: self._epoch.peers[g] for g in holders} if self._is_resumable else {}
-        self._repair = download = ResultDownload(results, sources, self._token)
+        relayed_ranges = self._collective.list_relayed_ranges() if sources else None
+        self._repair = download = ResultDownload(results, sources, self._token, relayed_ranges)
         means = results.outputs[-1]
 
         def repair_update() -> None:
             if (spans := download.complete_results()) is None:
-                report_failure("no survivor holds some of its results")
+                reason = "no survivor holds some of its results"
+                report_failure(reason, is_result_lost=download.is_result_lost)
             elif find_outlier(means, reduction.batch_count) is not None:
                 report_failure("a gradient is an outlier")
             else:

@@ -10,7 +10,7 @@ import socket
 import threading
 import time
 from collections import Counter, deque
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
@@ -27,7 +27,10 @@ from epochfence.transport.sockets import connect_blocking
 from epochfence.transport.stream import receive_buffers
 
 logger = logging.getLogger(__name__)
-MAX_ROUND_COUNT = 3
+ROUND_INTERVAL_SECONDS, RELAY_TIMEOUT_SECONDS = 0.03, 1.0
+"""Rounds that obtain nothing are repeated for this long, since the sources may obtain more."""
+FIRST_CHALLENGE_TIMEOUT_SECONDS = 0.3
+"""A full queue may drop a segment of the TCP handshake, which TCP repeats only after 1 s."""
 INVENTORY_TIMEOUT_SECONDS = 1.0
 LATE_INVENTORY_SECONDS = 0.05
 """Once the answers cover the update, a source that may have failed too is awaited this long."""
@@ -74,13 +77,28 @@ class _Round:
 class ResultDownload:
     """Call `complete_results` in a thread of its own. The other methods are thread-safe."""
 
-    def __init__(self, results: Results, sources: Mapping[int, Address], token: Token) -> None:
-        """Nothing else may write `results.outputs` any more."""
+    def __init__(
+        self,
+        results: Results,
+        sources: Mapping[int, Address],
+        token: Token,
+        relayed_ranges: Sequence[tuple[int, int, int]] | None = None,
+    ) -> None:
+        """Nothing else may write `results.outputs` any more.
+
+        If `sources` are only some of the survivors, `relayed_ranges` has the segment, start and
+        length of the results that other members can obtain only through this one.
+        """
+        self.is_result_lost = False
+        """No source has some relayed result, so the repairs of other members would fail too."""
+        self._is_relaying = relayed_ranges is not None
+        self._relayed_spans = [(*elements, 0) for elements in relayed_ranges or ()]
         self._results: Results | None = results
         self._key, self._sources, self._token = results.key, dict(sources), token
         self._lengths = [len(output) for output in results.outputs]
         self._item_bytes = [output.itemsize for output in results.outputs]
         self._held = list(results.spans)
+        self._relayed = Coverage(self._lengths, self._relayed_spans)
         self._late_results, self._late_count = results.late_results, 0
         self._condition = threading.Condition()
         self._connections: set[socket.socket] = set()
@@ -101,16 +119,23 @@ class ResultDownload:
 
     def complete_results(self) -> list[Span] | None:
         """Return spans that cover the outputs, or None if the sources lack some result."""
+        deadline = math.inf
         try:
-            for _ in range(MAX_ROUND_COUNT):
-                if Coverage(self._lengths, self._held).is_complete or not self._run_round():
-                    break
+            while not Coverage(self._lengths, self._held).is_complete:
+                held_count = len(self._held)
+                if time.monotonic() > deadline or not self._run_round():
+                    return None
+                if len(self._held) > held_count:
+                    deadline = math.inf
+                else:
+                    deadline = min(deadline, time.monotonic() + RELAY_TIMEOUT_SECONDS)
+                    time.sleep(ROUND_INTERVAL_SECONDS)
         finally:
             self.cancel()
-        return self._held if Coverage(self._lengths, self._held).is_complete else None
+        return self._held
 
     def _run_round(self) -> bool:
-        """Return False if the sources that answer do not cover the update."""
+        """Return False if the sources that answer lack a result that no relay will give them."""
         with self._condition:
             current = _Round(self._lengths, self._held, len(self._sources))
             for group in self._sources:
@@ -128,7 +153,8 @@ class ResultDownload:
             wait_for(
                 lambda: has_all_answers() or current.offered.is_complete, INVENTORY_TIMEOUT_SECONDS
             )
-            if current.offered.is_complete:
+            self.is_result_lost = not all(map(current.offered.has_span, self._relayed_spans))
+            if current.offered.is_complete or (self._is_relaying and not self.is_result_lost):
                 wait_for(has_all_answers, LATE_INVENTORY_SECONDS)
                 current.is_started, current.started_at = True, time.monotonic()
                 self._condition.notify_all()
@@ -155,13 +181,17 @@ class ResultDownload:
         current.progressed_at = time.monotonic()
         self._condition.notify_all()
 
+    def _connect_source(self, address: Address) -> socket.socket:
+        arguments = (address, Channel.RESULTS, self._token, SILENCE_TIMEOUT_SECONDS)
+        try:
+            return connect_blocking(*arguments, FIRST_CHALLENGE_TIMEOUT_SECONDS)
+        except TimeoutError:
+            return connect_blocking(*arguments)
+
     def _use_source(self, current: _Round, group: int) -> None:
         has_answered, connection = False, None
         try:
-            address = self._sources[group]
-            connection = connect_blocking(
-                address, Channel.RESULTS, self._token, SILENCE_TIMEOUT_SECONDS
-            )
+            connection = self._connect_source(self._sources[group])
             with self._condition:
                 self._connections.add(connection)
             set_kernel_timeouts(connection, SILENCE_TIMEOUT_SECONDS, SILENCE_TIMEOUT_SECONDS)
@@ -201,8 +231,9 @@ class ResultDownload:
             current.busy_groups.add(group)
             self._condition.notify_all()
             self._condition.wait_for(lambda: current.is_started or current.is_ended)
-            # The rarest come first, since no other source can take them over at the end.
-            return sorted(useful, key=lambda entry: current.holder_counts[entry[1]])
+            # Other members wait for the relayed ones, and no other source has the rarest.
+            is_relayed, counts = self._relayed.overlaps_span, current.holder_counts
+            return sorted(useful, key=lambda entry: (not is_relayed(entry[1]), counts[entry[1]]))
 
     def _count_bytes(self, span: Span) -> int:
         return span[2] * self._item_bytes[span[0]]
@@ -267,6 +298,8 @@ class ResultDownload:
             self._held.append(span)
             current.received.add_span(span)
             current.claimed.add_span(span)
+            if self._relayed.overlaps_span(span):
+                self._results.relayed_spans.append(span)
 
     def _receive_span(
         self, connection: socket.socket, current: _Round, span: Span, data: Array

@@ -5,7 +5,7 @@ import socket
 import threading
 from collections.abc import Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -57,6 +57,8 @@ class Results:
     """The finished parts of `outputs`. The sequence grows while the all-reduce runs."""
     late_results: Sequence[tuple[Span, Array]] = ()
     """Verified parts that have arrived after its abort, with their bytes. It grows too."""
+    relayed_spans: list[Span] = field(default_factory=list)
+    """The parts that the repair has copied for other members. It starts once `spans` is final."""
 
     def get_bytes(self, span: Span) -> Array:
         segment, start, count, _ = span
@@ -102,7 +104,10 @@ class ResultServer:
 
     def _serve_request(self, connection: socket.socket, request: ResultRequest) -> None:
         results = self.results
-        spans = results.spans[:] if results and results.key == request.key else ()
+        spans: list[Span] = []
+        if results and results.key == request.key:
+            relayed_spans = results.relayed_spans[:]
+            spans = [*results.spans, *relayed_spans]
         if not request.indexes:
             send_frame(connection, Inventory(tuple(span[:4] for span in spans)))
         for index in request.indexes:
