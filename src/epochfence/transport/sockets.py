@@ -240,7 +240,7 @@ def connect_blocking(
     """
 
     async def connect_route(connection: SecureSocket, route: Address, seconds: float) -> None:
-        if channel in (Channel.COLLECTIVE, Channel.CHUNKS):
+        if channel in (Channel.COLLECTIVE, Channel.CHUNKS, Channel.RESULTS):
             data_interface.bind_socket(connection, route.host)
         connection.settimeout(min(seconds, timeout, challenge_timeout))
         connection.connect((route.host, route.port))
