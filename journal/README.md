@@ -109,6 +109,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Continuing from an export](batch-position.md)
 - [Cursors of stateful streams](stream-cursors.md)
 - [Detecting a program's undeclared state](undeclared-state-checks.md)
+- [Refusing a process that lacks a changed module attribute](module-attribute-trials.md)
 - [DiLoCo](diloco.md)
 - [Refusing the read instead of following the value](framework-declared-reads.md)
 - [Running a framework's loop on a Replica](framework-integrations.md)

@@ -44,7 +44,7 @@ Slurm keeps the allocation in its own controller, so a simulated Slurm would onl
 | A wrong or corrupt gradient is summed | [Fixed](corrupt-gradient-saved.md) once it is stored. Inherent before: only a second computation could reveal it. |
 | A single write to the state is undone | [Narrowed](single-write-undone.md); known issue. |
 | `on_saved` sees a flipped bit; `state` holds an unsaved step | Inherent: a bit can flip after any checksum, and the computation overlaps the commit. |
-| Module attributes and non-persistent buffers are lost | Known issue, after a [failed attempt](module-attributes-lost.md). |
+| Module attributes and non-persistent buffers are lost | [Refused](module-attribute-trials.md) in most cases, after a [failed attempt](module-attributes-lost.md). |
 | A stream differs after 16 items; a dataset is not compared | [Narrowed](stream-differs-after-first-items.md); known issue. Comparing a dataset would need a whole pass. |
 | `override_inputs` and exports of 0.1.0 repeat or skip samples | Inherent: the indexes mean other samples, and that export has no record. |
 | A failure in the last steps leaves batches | [Fixed](gaps-in-the-last-batches.md). Known issue for a batch that itself fails there. |

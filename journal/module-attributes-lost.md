@@ -4,7 +4,7 @@
 
 **Symptom.** A restarted group trained with its initial temperature, counter or running mean, with no error.
 
-**Cause.** None of them is state. `undeclared-state-checks.md` has the later checks.
+**Cause.** None of them is state. `undeclared-state-checks.md` and `module-attribute-trials.md` have the later checks.
 
 **Failed attempt.** The adapter compared the modules' small attributes in each step, sent the changed ones in the update, and
 restored them after a heal, a resume or a rollback. It left out modules with changes that it could not save. That made
@@ -19,4 +19,4 @@ An attribute may record any effect on its process, so no rule tells which ones c
 **Why no refusal by inspection.** A cache, a diagnostic and a value that each step assigns change just as state does. A closure's or a
 global variable cannot be found without inspecting the program's code.
 
-**Test.** Refusals and expected failures in `tests/torch_adapter/test_module_attributes.py`, beside the two patterns that work.
+**Test.** Refusals in `tests/torch_adapter/test_module_attributes.py`, beside the two patterns that work.

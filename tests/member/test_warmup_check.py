@@ -3,9 +3,12 @@
 import threading
 import time
 from contextlib import suppress
+from functools import cached_property
 
 import numpy as np
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
+from jobs.support import wait_for_result
 from jobs.trainer import Trainer
 
 from epochfence.errors import EpochfenceError
@@ -19,6 +22,10 @@ class ScaledTrainer(Trainer):
     computation_count = contribution_count = 0
     generator = np.random.default_rng(0)
 
+    @cached_property
+    def group_generator(self):
+        return np.random.default_rng(self.group)
+
     def compute_gradients(self, step):
         self.computation_count += 1
         scales = {
@@ -27,6 +34,7 @@ class ScaledTrainer(Trainer):
             "contributions": self.contribution_count + 1,
             "group": self.group + 1,
             "seeded_generator": 1 + self.generator.random(),
+            "group_generator": 1 + self.group_generator.random(),
             "noise": 1 + np.random.default_rng().random(),
             "later_noise": 1 + np.random.default_rng().random() * (step.index > 1),
             "first_computation": 1 + (self.computation_count == 1),
@@ -76,6 +84,23 @@ def test_own_counter_is_refused_before_it_contributes(start_job, source, group_s
     if restart_error == "recorded in":
         job.kill(*job.get_members(1))  # A stalled job has no current step to compare.
     assert restart_error in job.run_until_error(leader)
+
+
+@parametrize_trigger(
+    "source", "seeded_generator", "group_generator", "the members differ, as they do with noise"
+)
+def test_running_job_refuses_a_generator_that_is_seeded_once(start_job, source):
+    def has_contributed():
+        return job.get_events("compute", start_time, group=2, is_warmup=False)
+
+    job = start_job(ScaledTrainer, source=source)
+    job.wait_for_more_steps()
+    job.remove_group(2)
+    start_time, (member,) = time.time(), job.get_members(2)
+    job.start(member)
+    member.is_exit_expected = True
+    wait_for_result(lambda: has_contributed() or "undeclared state" in member.read_log())
+    check_promise(not has_contributed())
 
 
 def test_stalled_job_refuses_an_own_counter(start_job):
@@ -189,7 +214,7 @@ def test_processes_are_checked_again_after_a_rollback(start_job, source):
 
 
 @pytest.mark.parametrize("group_size", [1, 2])
-@pytest.mark.parametrize("source", ["seeded_generator", "noise"])
+@pytest.mark.parametrize("source", ["seeded_generator", "group_generator", "noise"])
 def test_second_resume_tells_noise_from_a_generator_that_is_seeded_once(
     start_job, source, group_size
 ):
@@ -207,7 +232,7 @@ def test_second_resume_tells_noise_from_a_generator_that_is_seeded_once(
         return members[0].read_log()
 
     assert "RestartRequiredError" in resume_until_error()
-    if source == "seeded_generator":
+    if source != "noise":
         assert "ProgramRefusedError: the program has undeclared state" in resume_until_error()
         return
     for _ in range(2):  # Only the first resume of a noisy program needs a second process.

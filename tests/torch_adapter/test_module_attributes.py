@@ -1,11 +1,9 @@
 """Module attributes are no state. A resume is refused unless the program derives them."""
 
 import random
-from contextlib import suppress
 
 import pytest
 import torch
-from jobs.known_issues import check_promise, mark_known_issue
 from torch_adapter.test_differential import Program
 
 from epochfence.errors import ProgramRefusedError
@@ -112,20 +110,6 @@ def test_resume_exposes_no_earlier_state(tmp_path):
     assert [index for index, _ in observed] == [3, 3, 3]
     for name, value in expected.model.state_dict().items():
         assert all(state[name].equal(value) for _, state in observed)
-
-
-class ChangedInOneStep(ScaledProgram):
-    def begin_step(self, index):
-        if index == 2:
-            self.model.temperature = 0.5
-
-
-@mark_known_issue("the resumed step changes nothing")
-def test_attribute_of_an_earlier_step_is_restored_or_refused(tmp_path):
-    run_job(tmp_path, ChangedInOneStep, 2)
-    with suppress(ProgramRefusedError):
-        actual, expected = run_job(tmp_path, ChangedInOneStep, 3), ChangedInOneStep().run_plain(3)
-        check_promise(all(actual[name].equal(value) for name, value in expected.items()))
 
 
 class ResetAfterFirstStep(ScaledProgram):

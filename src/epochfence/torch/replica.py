@@ -18,7 +18,12 @@ from torch.optim.optimizer import register_optimizer_step_post_hook
 from torch.utils.data import DataLoader
 
 from epochfence.checkpoint.loaded import add_destinations
-from epochfence.errors import ConfigurationError, StepRefusedError, create_unsaved_change_error
+from epochfence.errors import (
+    ConfigurationError,
+    EpochfenceError,
+    StepRefusedError,
+    create_unsaved_change_error,
+)
 from epochfence.member.replica import Replica as CoreReplica
 from epochfence.member.settings import SettingKeywords, load_settings
 from epochfence.protocol.records import MAX_GROUP_COUNT
@@ -31,6 +36,8 @@ from epochfence.torch.auxiliary.loaded_values import take_loaded_values
 from epochfence.torch.backward.gradients import DUPLICATES_KEY, PRESENCE_KEY
 from epochfence.torch.backward.shared_weights import find_duplicate_weights
 from epochfence.torch.backward.streaming import GradientStream
+from epochfence.torch.checks.attribute_record import ATTRIBUTES_KEY, create_empty_record
+from epochfence.torch.checks.attribute_trials import AttributeTrials
 from epochfence.torch.checks.refusal_record import RefusalRecord
 from epochfence.torch.checks.unsaved_schedulers import SchedulerGuard
 from epochfence.torch.checks.unsaved_state import StepCallGuard
@@ -209,6 +216,8 @@ class Replica:
         self.declare_inputs(**training.describe_inputs(self.settings.rank))
         self._loaders = LoaderInputs(self.declare_inputs, exports)
         self._refusal = RefusalRecord(self.settings.data_directory)
+        self._attributes: AttributeTrials | None = None
+        """None before the first iteration, and without the warm-up check."""
         self._verifier = BatchVerifier(self.settings.group)
         self._created_loaders: weakref.WeakSet[BatchLoader] = weakref.WeakSet()
         """Weak, so that the workers of a loader stop when the program releases it."""
@@ -270,8 +279,33 @@ class Replica:
         error: BaseException | None,
         traceback: TracebackType | None,
     ) -> None:
+        retry_error = self._close_attribute_trials(error)
         with self._resources:
             self._core.__exit__(error_type, error, traceback)
+        if retry_error:
+            raise retry_error from error
+
+    def _start_attribute_trials(self) -> None:
+        check, auxiliary = self._core._executor.warmup_check, self._state.auxiliary
+        if check.is_enabled:
+            self._attributes = AttributeTrials(
+                self._state.parameters.model,
+                lambda: auxiliary.program_values,
+                self._core._stage,
+                has_partial_warmups=self._core.settings.has_partial_warmups,
+            )
+            check.trials.adapter = None if check.has_failed_trial else self._attributes
+
+    def _close_attribute_trials(self, error: BaseException | None) -> EpochfenceError | None:
+        attributes, self._attributes, retry_error = self._attributes, None, None
+        if attributes is None:
+            return None
+        is_program_error = isinstance(error, Exception) and not isinstance(error, EpochfenceError)
+        if is_program_error and attributes.is_in_trial:
+            self._core._executor.warmup_check.record_failed_trial()
+            retry_error = attributes.create_retry_error()
+        attributes.close()
+        return retry_error
 
     def _load_final_objects(self) -> None:
         """Undo an unsubmitted step's changes of buffers, unless the program has replaced them."""
@@ -409,6 +443,8 @@ class Replica:
             self._phase, self._is_flushing_denormals = LoopPhase.WAITING, is_flushing_denormals()
             self._state.record_initial_flags(self._exported_flags)
             self._scheduler_guard.find_custom_schedulers()
+        if self._attributes is None:
+            self._start_attribute_trials()
         if self._phase is LoopPhase.ENDED:
             self._state.check_unmodified()
         # A new iterator yields an unsubmitted step again, with its changes of auxiliary state.
@@ -426,6 +462,8 @@ class Replica:
         self._state.gradients.release_submitted()
         self._heap.trim_after_growth()
         if step is None:
+            if self._attributes:
+                self._attributes.end_loop(is_empty=final_step == self._ended_final_step)
             self._phase, self._ended_final_step = LoopPhase.ENDED, final_step
             self._record_expected_values()
         else:
@@ -441,6 +479,10 @@ class Replica:
             record = self._find_saved_batch_record() if step.index <= final_step else ""
             self._verifier.begin_step(step.batch_indexes[-1], record, is_inside_loop)
             self._step_index = 0 if is_discarded else step.index
+            if self._attributes:
+                trials = self._core._executor.warmup_check.trials
+                is_trial = trials.is_trial(self._core._get_unsubmitted_step())
+                self._attributes.begin_step(step, is_inside_loop=is_inside_loop, is_trial=is_trial)
             self._begin_batch(step.batch_index)
             self._state.auxiliary.changes.tie_index = self._state.buffers.tie_index
             self._dropout_guard.begin_observation()
@@ -489,6 +531,8 @@ class Replica:
         if self._phase is LoopPhase.COMPUTING and iterator_id == self._iterator_id:
             self._values_at_break = self._state.describe_assignable(includes_flags=True)
             del self._values_at_break[GRADIENT_DESCRIPTION]
+            if self._attributes:
+                self._attributes.end_loop(is_empty=False)
 
     def create_loader(
         self,
@@ -715,6 +759,11 @@ class Replica:
                 self._accumulation.check_end()
             self._constructor_values.report_unassigned_differences()
             contribution = self._collect_contribution(is_warmup=self._step_index == 0)
+            contribution[ATTRIBUTES_KEY] = (
+                self._attributes.finish_step(is_contributed=bool(self._step_index) and weight != 0)
+                if self._attributes
+                else create_empty_record()
+            )
             if contribution.get(OVERFLOW_KEY):
                 self._stream.withdraw_parts()
             self._contribution = self._stream.select_remainder(contribution)

@@ -22,6 +22,7 @@ from epochfence.torch.auxiliary.requires_grad import RequiresGradFlags
 from epochfence.torch.auxiliary.state import AuxiliaryState
 from epochfence.torch.backward.fragments import DeviceFragmentBuckets, FragmentBuckets, Fragments
 from epochfence.torch.backward.gradients import GradientBuckets
+from epochfence.torch.checks.attribute_record import store_record
 from epochfence.torch.data.batch_digests import verify_batch_records
 from epochfence.torch.data.stateful_streams import CURSORS_KEY
 from epochfence.torch.determinism import (
@@ -423,6 +424,7 @@ class TrainingState:
         self._store_tensors(update_format)
         auxiliary.metrics = dict(metrics or {})
         auxiliary.program_values |= batch_record
+        store_record(update, auxiliary.program_values)
         auxiliary.store_state()
         if CURSORS_KEY in update:
             apply_cursors(auxiliary.get_cursor_memory(), update[CURSORS_KEY])

@@ -23,6 +23,8 @@ class CheckRecord(msgspec.Struct, frozen=True):
     """Two new processes have computed different results from the same inputs."""
     do_members_differ: bool = False
     """A probe has shown noise or a dependence on the group, so another one would only cost time."""
+    has_failed_trial: bool = False
+    """The program has raised an exception in a trial, as it would in each further one."""
     format: int = FORMAT_VERSION
 
 

@@ -109,17 +109,19 @@ def _decode_values(sample: ResultSample) -> dict[str, Array]:
     return tensors | {name: np.array([value]) for name, value in sample.assignments.items()}
 
 
-def describe_differences(first: ResultSample, second: ResultSample) -> tuple[str, ...]:
-    """Describe the values that both have, and that differ by more than RELATIVE_TOLERANCE."""
+def describe_differences(
+    first: ResultSample, second: ResultSample, tolerance: float = RELATIVE_TOLERANCE
+) -> tuple[str, ...]:
+    """Describe the values that both have, and whose relative difference exceeds `tolerance`."""
     own, other = _decode_values(first), _decode_values(second)
     differences = (
         (_compute_relative_difference(own[name], other[name]), name)
         for name in own.keys() & other.keys()
     )
     return tuple(
-        f"{name} by {difference:.1%}"
+        f"{name} by {difference:.{1 if difference > RELATIVE_TOLERANCE else 4}%}"
         for difference, name in sorted(differences, reverse=True)
-        if difference > RELATIVE_TOLERANCE
+        if difference > tolerance
     )
 
 

@@ -17,6 +17,7 @@ from epochfence.rank.warmup_check import exchange, samples
 from epochfence.rank.warmup_check.exchange import SampleRequest, SampleResponse
 from epochfence.rank.warmup_check.record import FILE_NAME, CheckRecord, read_record, write_record
 from epochfence.rank.warmup_check.samples import ComputationInputs, RawSample, ResultSample
+from epochfence.rank.warmup_check.trials import TrialSeries
 from epochfence.state.gradients import Gradients
 from epochfence.system.program_sources import compute_program_digest
 from epochfence.transport.credentials import Token
@@ -63,6 +64,7 @@ class WarmupCheckWorker:
         self._has_partial_warmups = settings.has_partial_warmups
         self._path, self._program_digest = settings.data_directory / FILE_NAME, ""
         self._record_lock, self._do_members_differ = threading.Lock(), False
+        self.has_failed_trial = False
         if self.is_enabled:
             self._program_digest = compute_program_digest(environment)
             record = read_record(self._path)
@@ -70,6 +72,7 @@ class WarmupCheckWorker:
                 if record.refusal:
                     raise ProgramRefusedError(f"{record.refusal} (recorded in {self._path})")
                 self._do_members_differ = record.do_members_differ
+                self.has_failed_trial = record.has_failed_trial
         self._tensor_names: list[str] | None = None
         """The tensors that are sampled. The first computation selects them."""
         self._current = (0, RawSample())
@@ -77,6 +80,7 @@ class WarmupCheckWorker:
         self._history = deque[_Computation](maxlen=MAX_SAMPLE_COUNT)
         self._repetitions: list[ResultSample] = []
         """The results of the latest consecutive repetitions of one warm-up."""
+        self.trials = TrialSeries(has_siblings=settings.group_size > 1)
         self._compute_seconds = 0.0
         self._next_probe_step = 0
         self._cancelled = threading.Event()
@@ -121,8 +125,13 @@ class WarmupCheckWorker:
         own = computation.encode_sample()
         is_continued = len(self._history) > 1 and self._history[-2].command.is_check
         earlier = self._repetitions if is_continued else []
-        self._repetitions = [*(sample for sample in earlier if sample.inputs == own.inputs), own]
-        outcome, differences = samples.classify_repetitions(self._repetitions)
+        series = self._repetitions = [sample for sample in earlier if sample.inputs == own.inputs]
+        if self.trials.is_trial(computation.command):
+            outcome, differences = self.trials.finish_trial(series, own), tuple[str, ...]()
+        else:
+            series.append(own)
+            outcome, differences = samples.classify_repetitions(series)
+            outcome = self.trials.review_series(series, outcome)
         self._send_reply(ranks.WarmupCompared(computation.command.request_id, outcome, differences))
 
     # Serving samples.
@@ -233,6 +242,9 @@ class WarmupCheckWorker:
         if not self._do_members_differ:
             self._do_members_differ = True
             self._update_record(do_members_differ=True)
+
+    def record_failed_trial(self) -> None:
+        self._update_record(has_failed_trial=True)
 
     def record_refusal(self, reason: str) -> None:
         self._update_record(refusal=reason)

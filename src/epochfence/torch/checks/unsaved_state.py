@@ -13,9 +13,9 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
 from epochfence.errors import ConfigurationError, create_unsaved_change_error
+from epochfence.torch.checks.attribute_values import MODULE_ATTRIBUTES
 from epochfence.torch.tensors import get_local_tensor
 
-_MODULE_ATTRIBUTES = frozenset(vars(nn.Module()))
 ONE_TIME_FLAG_PREFIXES = ("_warned", "_need_device_dtype_check")
 """Of the attributes with which an optimizer of torch warns or checks its arguments only once."""
 _OPTIMIZER_ATTRIBUTES = ("state", "param_groups", "defaults", "_opt_called")
@@ -212,7 +212,7 @@ class UnsavedStateGuard:
         }
         for prefix, module in self._model.named_modules(prefix="model") if includes_model else ():
             for name in (
-                vars(module).keys() - _MODULE_ATTRIBUTES | module._non_persistent_buffers_set
+                vars(module).keys() - MODULE_ATTRIBUTES | module._non_persistent_buffers_set
             ):
                 values[f"{prefix}.{name}"] = getattr(module, name, None)
         tensors = self._list_saved_tensors() if values else []

@@ -57,7 +57,7 @@ class ModelParameters:
             module for module in model.modules() if fsdp and isinstance(module, fsdp.FSDPModule)
         ]
         self.reshard_modules()
-        self._model = model
+        self.model = model
         self.named = dict(model.named_parameters())
         for name, parameter in self.named.items():
             validate_tensor(name, parameter)
@@ -87,13 +87,13 @@ class ModelParameters:
 
     def _check_identities(self) -> None:
         expected_ids = set(map(id, self.named.values()))
-        if _find_parameter_ids(self._model) == expected_ids:
+        if _find_parameter_ids(self.model) == expected_ids:
             return
         # A module may override `named_parameters`.
-        live_ids = set(map(id, self._model.parameters()))
+        live_ids = set(map(id, self.model.parameters()))
         if live_ids == expected_ids:
             return
-        named = (*self._model.named_parameters(), *self.named.items())
+        named = (*self.model.named_parameters(), *self.named.items())
         changed_ids = live_ids ^ expected_ids
         name = next(name for name, parameter in named if id(parameter) in changed_ids)
         raise create_unsaved_change_error(

@@ -1,0 +1,36 @@
+"""A member that changes a module attribute in one step, once the file `change-step` names it.
+
+The arguments are the job's directory and the attribute's name. Only `temperature` has an effect.
+"""
+
+import sys
+import time
+from pathlib import Path
+
+import torch
+
+from epochfence.member.settings import load_settings
+from epochfence.torch import Replica
+
+
+def run_member(directory, name):
+    torch.manual_seed(0)
+    model, path = torch.nn.Linear(2, 1), directory / "change-step"
+    model.temperature = model.best_score = 1.0
+    settings, wrapper = load_settings(), model
+    is_last_rank = settings.rank == settings.group_size - 1
+    if settings.group_size > 1:
+        store = f"file://{directory}/rendezvous"
+        torch.distributed.init_process_group("gloo", store, rank=settings.rank, world_size=2)
+        wrapper = torch.nn.parallel.DistributedDataParallel(model)
+    with Replica(wrapper, torch.optim.SGD(model.parameters(), 0.01)) as replica:
+        for step in replica.iter_steps(1 << 30):
+            if is_last_rank and path.exists() and path.read_text() == str(step.index):
+                setattr(model, name, 0.5)
+            time.sleep(0.02)
+            (wrapper(torch.ones(2)) * model.temperature).sum().backward()
+            replica.submit_gradients()
+
+
+if __name__ == "__main__":
+    run_member(Path(sys.argv[1]), sys.argv[2])
