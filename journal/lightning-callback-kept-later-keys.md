@@ -21,3 +21,7 @@ it would refuse programs to which the restart gives the right result.
 
 **Cost of the empty state.** The model tester `late-fix-check` showed that `self.best = state.get("best")` then gives `None`, so the next
 comparison raises and the group is restarted with a new callback. That is kept, since the alternative is the score of an abandoned step.
+
+**Entries of a warm-up.** A restarted process computes warm-ups, which are undone steps too, so an entry from a hook before the optimizer's step ended every restart.
+The exiting process now records that callback, and the next one's warm-ups skip its hooks. Deleting the entries in place was rejected as a third form of the failed attempts.
+Skipping every callback that has a state was rejected too, since its hook may set what the forward pass needs. The tests are in `tests/frameworks/test_lightning_callback_states.py`.

@@ -7,7 +7,6 @@ import pytest
 import torch
 from frameworks.script_job import ScriptJob, roll_back_during_update
 from frameworks.test_lightning_scripts import Module, fit_module
-from jobs.known_issues import check_promise, mark_known_issue
 from lightning.pytorch.callbacks import ModelCheckpoint
 
 from epochfence import ConfigurationError
@@ -67,14 +66,26 @@ def test_abort_restores_an_empty_state(tmp_path, loads_by_update):
     assert job.run_groups(restart_limit=int(loads_by_update), **arguments) == [{"count": 5}]
 
 
-@mark_known_issue("the restart's warm-up adds the entry again")
 def test_restart_with_the_warmup_check_restores_an_empty_state(tmp_path):
-    job, results = ScriptJob(tmp_path, abort_first_count), None
-    try:
-        results = job.run_groups(restart_limit=1, loads_by_update=True, warmup_check=True)
-    except AssertionError:
-        assert job.exit_codes == [1, 1]
-    check_promise(results == [{"count": 5}], job.exit_codes)
+    job = ScriptJob(tmp_path, abort_first_count)
+    results = job.run_groups(restart_limit=1, loads_by_update=True, warmup_check=True)
+    assert results == [{"count": 5}]
+
+
+def count_epoch_starts(script):
+    class EpochCallback(EntryCallback):
+        on_train_batch_end = lightning.Callback.on_train_batch_end
+
+        def on_train_epoch_start(self, trainer, _):
+            self.entries[str(trainer.current_epoch)] = trainer.global_step
+
+    return fit_callback(script, EpochCallback({}, None, True), max_steps=12)
+
+
+def test_resume_skips_the_callback_whose_entry_a_warmup_has_added(tmp_path):
+    job = ScriptJob(tmp_path, count_epoch_starts)
+    assert job.run_groups(kill_steps=(10,), restart_limit=1) == [job.run_plain()]
+    assert job.exit_codes[1:] == [1, 0]
 
 
 def empty_state(script, loads_by_update):

@@ -2,7 +2,7 @@
 
 import copy
 from collections.abc import Mapping, Set
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 from typing import Any
 
 from lightning.pytorch.callbacks import ModelCheckpoint, Timer
@@ -11,6 +11,7 @@ from lightning.pytorch.utilities.model_helpers import is_overridden
 from epochfence.errors import EpochfenceError, create_unsaved_change_error
 from epochfence.frameworks.loop import FrameworkLoop
 from epochfence.lightning import checkpoints
+from epochfence.lightning.skipped_callbacks import SkippedCallbacks
 
 _STATES_KEY = "callbacks"
 _INITIAL_STATES_KEY = "initial_callbacks"
@@ -51,6 +52,10 @@ class CallbackStates:
         """The states of step 0, or None while `ckpt_path` has replaced the only known ones."""
         self._has_run_hooks = False
         """Whether a batch has followed `on_train_start`. Until then, a restart changes nothing."""
+        self._step_start_states = self._startup_states
+        self._submitted_states = self._startup_states
+        """They differ from `_step_start_states` by the hooks that a warm-up runs too."""
+        self._skipped = SkippedCallbacks(loop.replica.settings.data_directory)
 
     def _list_callbacks(self) -> list[Any]:
         return [each for each in self._trainer.callbacks if not isinstance(each, Timer)]
@@ -68,11 +73,17 @@ class CallbackStates:
         states: dict[str, Any] = self._loop.values.get(_STATES_KEY, initial)
         return states
 
-    def store_states(self) -> None:
+    def store_states(self, *, is_step_start: bool = False) -> None:
         values = self._loop.values
         if self._loop.completed_index == 0 and self._initial_states is not None:
             values[_INITIAL_STATES_KEY] = copy.deepcopy(self._initial_states)
-        values[_STATES_KEY] = self._copy_states()
+        values[_STATES_KEY] = self._submitted_states = self._copy_states()
+        if is_step_start:
+            self._step_start_states = self._submitted_states
+
+    def suspend_skipped_hooks(self) -> AbstractContextManager[None]:
+        """Wraps a warm-up."""
+        return self._skipped.suspend_hooks(self._list_callbacks())
 
     def load_states(self) -> None:
         states = copy.deepcopy(self._get_saved_states())
@@ -126,6 +137,9 @@ class CallbackStates:
             "have; make it replace the whole state, also with an empty one"
         )
         if later_entries and self._has_run_hooks:
+            step_entries = _list_entries(self._submitted_states.get(key))
+            if later_entries & step_entries - _list_entries(self._step_start_states.get(key)):
+                self._skipped.add_callback(key)
             raise StaleCallbackError(message)
         # A changed program may begin with entries that the job's state lacks.
         initial_state = (self._initial_states or {}).get(key, self._startup_states.get(key))

@@ -6,7 +6,7 @@ A Strategy has no hook that sets the loop's counters, so this module alone uses 
 import copy
 import math
 from collections.abc import Callable, Collection, Iterator, Mapping
-from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from functools import partial
 from typing import Any
 
@@ -190,7 +190,8 @@ class FitDriver:
         self._adopt_checkpoints(loop.completed_index - 1)
         self._is_position_new, self._is_stop_pending = True, False
         self._logged.discard_step()
-        with ExitStack() as dry_run:
+        hooks = self._callback_states.suspend_skipped_hooks() if loop.is_warmup else nullcontext()
+        with hooks, ExitStack() as dry_run:
             self._dry_run = dry_run if loop.has_epilogue else None
             if loop.has_epilogue:
                 dry_run.enter_context(loop.undo_changes())
@@ -264,7 +265,7 @@ class FitDriver:
         trackers = epoch_loop.batch_progress, epoch_loop.automatic_optimization.optim_progress
         self._initial_counters = [(tracker, tracker.state_dict()) for tracker in trackers]
         self._was_stopping = self._trainer.should_stop
-        self._callback_states.store_states()
+        self._callback_states.store_states(is_step_start=True)
         self.loop.record_step_start()
 
     def _restart_step(self) -> None:
