@@ -14,5 +14,9 @@ Model testers ran jobs in containers and on misconfigured machines. Each fault b
 it still ran out at depth 0 in 4 of 6 runs. The likely cause is that each new forked worker inherits the mapping of the batch that the program holds.
 A refusal does not depend on such timing.
 
+**One group that never fails.** The launcher gave up only once every group had lacked shared memory. In a job of two groups, the first failure stalls
+the other, which then loads no batch and cannot fail. The first group was restarted four times in 5 of 6 runs under load, always on the same batch.
+A group is now given up after two such failures in a row. The first one is still restarted, since another program may have filled `/dev/shm`.
+
 A custom `collate_fn` returns private memory, which torch moves in the queue's feeder thread. An error there drops the batch, and the
 member hangs. The worker therefore moves the tensors itself.

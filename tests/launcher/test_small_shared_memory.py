@@ -38,6 +38,23 @@ def test_job_ends_with_the_cause(workspace, collation):
     assert "the job refused every group" in log and "--shm-size" in log
 
 
+def test_group_that_waits_in_the_stall_does_not_keep_another_restarting(workspace):
+    program = f"""
+import os
+from epochfence import Replica
+from epochfence.errors import ProgramRefusedError
+with Replica({{}}, lambda *_: None) as replica:
+    for step in replica.iter_steps(8):
+        if step.index == 3 and os.environ["EPOCHFENCE_GROUP"] == "1":
+            raise ProgramRefusedError({SHARED_MEMORY_PREFIX!r})
+        replica.submit_gradients({{}})
+"""
+    command = ("run", "--groups=2", "--", sys.executable, "-c", program)
+    log = workspace.run_command(*command, exit_code=8).stderr
+    assert log.count("restarting in") == 1 and "quarantined" not in log
+    assert SHARED_MEMORY_PREFIX in log.splitlines()[-1]
+
+
 def test_groups_may_fail_at_different_steps():
     histories = [FailureHistory(), FailureHistory()]
     for step, history in enumerate(histories, 1):

@@ -461,6 +461,9 @@ class GroupSupervisor:
                 logging.WARNING, f"{cause}; not restarting, since it is outside the job"
             )
             return Outcome.STOPPED
+        if self.failures.lacks_shared_memory:
+            self._log_event(logging.ERROR, f"{cause}; not restarting, since /dev/shm is too small")
+            return Outcome.ABANDONED
         failure_count = self.failures.total_count - self.failures.eviction_count
         if max_restarts is not None and failure_count > max_restarts:
             self._log_event(logging.ERROR, f"{cause}; --max-restarts={max_restarts} is reached")

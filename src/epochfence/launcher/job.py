@@ -605,11 +605,11 @@ class Launcher:
             )
 
     def _create_abandonment_error(self, group: GroupSupervisor) -> CommandError:
-        reason = (
-            "a restart may train without a change of the program"
-            if group.failures.is_memory_fault_possible
-            else f"--max-restarts={self._settings.max_restarts} is reached"
-        )
+        reason = f"--max-restarts={self._settings.max_restarts} is reached"
+        if group.failures.is_memory_fault_possible:
+            reason = "a restart may train without a change of the program"
+        elif group.failures.lacks_shared_memory:
+            reason = "a restarted group lacks shared memory again"
         message = f"giving up: {reason}; {group.failures.last_cause}"
         return CommandError(message, ExitCode.MEMBERS_FAILED)
 

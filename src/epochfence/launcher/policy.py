@@ -128,6 +128,8 @@ class FailureHistory:
     count_at_saved_step: int = 0
     last_cause: str = ""
     last_kind: FailureKind = FailureKind.OTHER
+    lacks_shared_memory: bool = False
+    """A restart has not helped. Further ones would fail on the same batch, and quarantine it."""
 
     @property
     def is_memory_fault_possible(self) -> bool:
@@ -162,6 +164,8 @@ class FailureHistory:
         self.total_count += 1
         self.recent_count += 1
         self.count_at_saved_step += 1
+        is_repeated = self.recent_count > 1 and kind is self.last_kind
+        self.lacks_shared_memory = is_repeated and kind is FailureKind.SHARED_MEMORY
         self.last_cause, self.last_kind = cause, kind
         exponent = min(self.recent_count - 1, 32)
         return min(FIRST_BACKOFF_SECONDS * 2.0**exponent, MAX_BACKOFF_SECONDS)
