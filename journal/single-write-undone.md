@@ -26,6 +26,7 @@ now computes it in its own loop, at no measurable cost. A sample of the state wo
 A write of only such isolated bits, in some groups or in a job of one group, was still undone. Read-only NumPy arrays were first rejected, since
 Cython, ctypes and DLPack refuse them in correct programs. They are now the default, and such a program names its arrays in `writable`.
 NumPy's error is an ordinary crash, whose restart would skip a single write, so the Replica and the launcher treat it as an `unsaved change`.
+A view inherits the flag and keeps it in the update, where its write is no unsaved change, so that error has its own message. NumPy does not list an array's views, so none can be unlocked.
 PyTorch ignores the flag, but its version counters already refused every write except through `data`.
 
 | Option for the remaining writes | Why not |

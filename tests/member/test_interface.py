@@ -6,6 +6,7 @@ import os
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from pathlib import Path
 
 import numpy as np
@@ -13,6 +14,7 @@ import pytest
 import uvloop
 
 from epochfence import ConfigurationError, MemberReleased, Replica, StorageError
+from epochfence.launcher.failure_kinds import FailureKind, parse_failure_kind
 
 GRADIENTS = {"gradient": np.ones(4, np.float32)}
 
@@ -199,6 +201,18 @@ def test_apply_update_cannot_write_to_the_gradients(state):
     replica = Replica(state, lambda _, gradients, __: gradients["gradient"].fill(0))
     with pytest.raises(ValueError, match="read-only"), replica:
         run_steps(replica, 1)
+
+
+@pytest.mark.parametrize("writable", [[], ["weights"]])
+def test_view_from_inside_the_block_needs_writable(state, writable):
+    views = []
+    replica = Replica(state, lambda *_: views[0].fill(1), writable=writable)
+    expectation = pytest.raises(ConfigurationError, match="view of the state stays read-only")
+    with nullcontext() if writable else expectation as raised, replica:
+        views.append(state["weights"][:2])
+        run_steps(replica, 1)
+    assert state["weights"].sum() == 2 * len(writable)
+    assert writable or parse_failure_kind(raised.exconly()) is FailureKind.OTHER
 
 
 @pytest.mark.parametrize("gradients", [{}, {"empty": np.zeros((0, 3))}], ids=["none", "empty"])

@@ -45,7 +45,7 @@ from epochfence.rank.state_worker import Callbacks
 from epochfence.state.backend import HostBackend, State
 from epochfence.state.batch_sum import digest_gradients, widen_gradients
 from epochfence.state.gradients import Gradients, describe_gradients
-from epochfence.state.guard import create_read_only_error
+from epochfence.state.guard import create_read_only_error, create_update_write_error
 from epochfence.state.metrics import (
     Metrics,
     StepMetrics,
@@ -254,10 +254,9 @@ class Replica:
                     self._program.count_closed_replica()
                 if error is None:
                     self._program.update_state(is_drained=is_drained)
-        is_write = type(error) is ValueError and str(error).endswith(READ_ONLY_ERROR_SUFFIX)
         if (
             error
-            and is_write
+            and _is_write_error(error)
             and self._has_read_only_state
             and not runtime.executor.trainer.has_failed
         ):
@@ -331,7 +330,12 @@ class Replica:
         self, state: State, gradients: dict[str, Any], step_index: int
     ) -> object:
         gradients, self._applied_metrics = separate_metrics(gradients)
-        return self._apply_update(state, gradients, step_index)
+        try:
+            return self._apply_update(state, gradients, step_index)
+        except ValueError as error:
+            if _is_write_error(error):
+                raise create_update_write_error(error) from error
+            raise
 
     def _call_compute_summand(self, gradients: Gradients) -> float:
         assert self._compute_summand is not None
@@ -773,6 +777,10 @@ class Replica:
         lists = (get_batch_list(schedule, step, self.settings.group) for step in steps)
         following = self._batches.remaining[1:] if is_next else ()
         return list(islice(chain(following, chain.from_iterable(lists)), count))
+
+
+def _is_write_error(error: BaseException) -> bool:
+    return type(error) is ValueError and str(error).endswith(READ_ONLY_ERROR_SUFFIX)
 
 
 def _fit_layout(gradients: Gradients, command: Compute) -> Gradients:

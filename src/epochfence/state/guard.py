@@ -68,6 +68,15 @@ def create_read_only_error(cause: BaseException) -> ConfigurationError:
     )
 
 
+def create_update_write_error(cause: BaseException) -> ConfigurationError:
+    """The launcher takes a message that ends like NumPy's for a write outside the update."""
+    return ConfigurationError(
+        f"{cause}, in apply_update. A view of the state stays read-only if it was taken outside "
+        "apply_update while the Replica was open; take it in apply_update or before the `with` "
+        "block, or name its tensor in `writable`. The gradients are always read-only, so copy them"
+    )
+
+
 def _can_restore_write_access(array: Array) -> bool:
     """numpy refuses that for memory whose owner, such as a torch tensor, exports no buffer."""
     if array.base is not None and not isinstance(array.base, type(array)):
