@@ -41,8 +41,9 @@ STALL_TITLES: dict[StallKind, str] = {
 STALL_ADVICE: dict[StallKind, str] = {
     "recovering": f"Start the named groups with their data directories. {_FORCE_WARNING}",
     "below_minimum": (
-        "Restart, resume or reconnect the groups that the job waits for. Training continues by "
-        "itself once enough groups are healthy, and no saved step is lost."
+        "Restart, resume or reconnect all groups that the job waits for. After a machine's "
+        "restart, it may need more than min_replicas of them. Training then continues by itself, "
+        "and no saved step is lost."
     ),
     "missing_data": (
         f"Start the absent groups with their data directories, and delete none. {_FORCE_WARNING}"
@@ -115,7 +116,14 @@ _REASON_ADVICE: dict[StallKind, dict[str, str]] = {
         "initial state of": "Start the named groups, or wait until they have entered their loops.",
         LARGE_PACKETS_REASON: _LINK_ADVICE,
     },
-    "unconfirmed_epoch": {LARGE_PACKETS_REASON: f"{_LINK_ADVICE} {_FORCE_WARNING}"},
+    "unconfirmed_epoch": {
+        LARGE_PACKETS_REASON: f"{_LINK_ADVICE} {_FORCE_WARNING}",
+        "may be an old copy": (
+            "Start the groups that the job waits for with their data directories. The restarted "
+            "groups need no repair, but cannot prove without them that no later step was saved. "
+            f"{_FORCE_WARNING}"
+        ),
+    },
     "missing_data": {
         "with the saved state responds": (
             "Resume or reconnect the named groups, or restart them with their data directories."
