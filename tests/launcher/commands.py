@@ -23,6 +23,7 @@ REPOSITORY = Path(__file__).parents[2]
 EPOCHFENCE = (sys.executable, "-m", "epochfence")
 PROGRAM = Path(__file__).with_name("program.py")
 SCHEDULER_PREFIXES = ("SLURM_", "TORCHELASTIC_", "JOB_COMPLETION_INDEX", "OMP_NUM_THREADS")
+_open_directories: list[Path] = []
 
 
 def create_program_command(**settings: object) -> tuple[str, ...]:
@@ -30,15 +31,15 @@ def create_program_command(**settings: object) -> tuple[str, ...]:
 
 
 def is_alive(pid: int) -> bool:
-    with suppress(OSError):
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] not in "ZX"
-    return False
+    """Return whether `pid` is a running process of an open Workspace.
 
-
-def is_alive_in(pid: int, directory: Path) -> bool:
-    """Process ids are reused within a minute of a parallel run, but not with this directory."""
+    Within a minute of a parallel run, the id is reused by another test's process or by a thread.
+    """
+    assert _open_directories, "no Workspace is open"
     with suppress(OSError):
-        return is_alive(pid) and Path(f"/proc/{pid}/cwd").samefile(directory)
+        status = Path(f"/proc/{pid}/status").read_text()
+        is_running = f"\nTgid:\t{pid}\n" in status and not re.search(r"\nState:\t[ZX]", status)
+        return is_running and Path(f"/proc/{pid}/cwd").readlink() in _open_directories
     return False
 
 
@@ -77,6 +78,7 @@ class Workspace:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.commands: list[Command] = []
+        _open_directories.append(directory.resolve())
 
     def start_program(
         self, *command: object, environment: Mapping[str, object] | None = None
@@ -118,6 +120,7 @@ class Workspace:
         (self.directory / name).touch()
 
     def close(self) -> None:
+        _open_directories.remove(self.directory.resolve())
         for command in self.commands:
             command.process.send_signal(signal.SIGKILL)
             command.process.wait()

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 from jobs.support import wait_for_result
+from launcher.commands import is_alive
 from launcher.test_consecutive_runs import kill_job, remove_flag, set_group_flags
 from launcher.test_run_end import ENDLESS, RUN, create_command, wait_for_events
 from launcher.test_stopped_stages import list_loop_ends
@@ -56,10 +57,6 @@ def test_restarted_program_passes_an_ended_stage(workspace, end, killed_count):
     check_second_stage_completes(workspace, launcher)
 
 
-def has_exited(pid):
-    return not os.path.exists(f"/proc/{pid}/cwd")
-
-
 @pytest.mark.parametrize("is_log_lost", [False, True])
 def test_stage_stays_ended_after_all_processes_are_killed(workspace, is_log_lost):
     workspace.set_flag("change-update")
@@ -67,7 +64,7 @@ def test_stage_stays_ended_after_all_processes_are_killed(workspace, is_log_lost
     pids = [event.pid for event in workspace.get_events("started")]
     directory = os.readlink(f"/proc/{pids[0]}/cwd")
     launcher.process.kill()
-    wait_for_result(lambda: all(map(has_exited, pids)), "the exit of all members")
+    wait_for_result(lambda: not any(map(is_alive, pids)), "the exit of all members")
     if is_log_lost:
         shutil.rmtree(f"{directory}/data/service")
     check_second_stage_completes(workspace, workspace.start_command(*command))

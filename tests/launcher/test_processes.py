@@ -1,5 +1,6 @@
 """Signals, leftover processes and the members' output."""
 
+import os
 import signal
 import sys
 import time
@@ -7,6 +8,13 @@ import time
 import pytest
 from jobs.support import wait_for_result
 from launcher.commands import create_program_command, is_alive, wait_for_steps
+
+
+def test_reused_id_is_no_process_of_the_workspace(workspace):
+    program = "import threading as t, time; t.Thread(target=time.sleep, args=[99]).start()"
+    pid = workspace.start_program(sys.executable, "-c", program).process.pid
+    (thread_id,) = wait_for_result(lambda: set(os.listdir(f"/proc/{pid}/task")) - {str(pid)})
+    assert is_alive(pid) and not is_alive(int(thread_id)) and not is_alive(os.getpid())
 
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGKILL])

@@ -15,7 +15,6 @@ from launcher.commands import (
     Workspace,
     create_program_command,
     is_alive,
-    is_alive_in,
     wait_for_steps,
 )
 
@@ -101,12 +100,12 @@ def test_job_ends_although_a_restarted_group_is_still_starting(workspace, is_ear
     workspace.set_flag("block-start-1")
     os.kill(workspace.wait_for_event("started", group=1).pid, signal.SIGKILL)
     late = workspace.wait_for_event("started", group=1, restart_count=1)
-    assert is_alive_in(late.pid, workspace.directory)
+    assert is_alive(late.pid)
     (workspace.directory / "hold-last-step").unlink()
     assert launcher.wait_for_exit() == 0 and "finished without group 1" in launcher.stderr
     assert {event.group for event in workspace.get_events("finished")} == {0, 2}
     pids = [event.pid for event in workspace.get_events("started")]
-    assert [pid for pid in pids if is_alive_in(pid, workspace.directory)] == []
+    assert [pid for pid in pids if is_alive(pid)] == []
 
 
 def test_failure_after_the_last_step_is_reported_and_not_restarted(workspace):
