@@ -13,8 +13,10 @@ QUEUE_SECONDS = 0.07
 """The time that the link needs for the windows of all flows, beyond their round trips."""
 ROUND_TRIP_COUNT = 4
 """Lets the rate grow, and lets the last flows of a block fill the link."""
+FRAGMENTS_PER_WINDOW = 3
+"""A socket holds up to two unsent fragments, which no frame of a higher priority can overtake."""
 MIN_FRAGMENT_BYTES = 8 << 10
-MAX_FRAGMENT_BYTES = 1 << 20
+MAX_QUEUE_BYTES = 1 << 20
 """Flows with a larger share of QUEUE_SECONDS are not limited."""
 OPERATION_RATE_COUNT = 8
 
@@ -36,13 +38,12 @@ def compute_flow_limits(
 ) -> FlowLimits | None:
     """Return the limits of a flow whose equal share of the link is `flow_rate` bytes per second."""
     queue_bytes = int(flow_rate * QUEUE_SECONDS)
-    if queue_bytes > MAX_FRAGMENT_BYTES:
+    if queue_bytes > MAX_QUEUE_BYTES:
         return None
     window_bytes = queue_bytes + flow_rate * ROUND_TRIP_COUNT * round_trip_seconds
     segment_count = math.ceil(max(window_bytes, MIN_FRAGMENT_BYTES) / segment_bytes)
-    return FlowLimits(
-        segment_count * segment_bytes, max(queue_bytes, segment_bytes, MIN_FRAGMENT_BYTES)
-    )
+    fragment_bytes = max(queue_bytes // FRAGMENTS_PER_WINDOW, segment_bytes, MIN_FRAGMENT_BYTES)
+    return FlowLimits(segment_count * segment_bytes, fragment_bytes)
 
 
 class ReceiveMeter:
