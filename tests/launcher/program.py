@@ -90,4 +90,8 @@ def train(
 
 
 if __name__ == "__main__":
-    train(**json.loads(sys.argv[1]))
+    try:
+        train(**json.loads(sys.argv[1]))
+    finally:
+        while Path(f"hold-exit-of-rank-{os.environ.get('EPOCHFENCE_RANK')}").exists():
+            time.sleep(0.01)

@@ -3,6 +3,7 @@
 import os
 import signal
 import socket
+import time
 from contextlib import suppress
 
 import pytest
@@ -10,6 +11,7 @@ from jobs.support import wait_for_result
 from launcher.commands import create_program_command, is_alive, wait_for_steps
 
 from epochfence.launcher.errors import ExitCode
+from epochfence.launcher.group import CHECK_SECONDS
 from epochfence.launcher.policy import MAX_START_FAILURES_OF_ALL
 from epochfence.protocol.records import parse_addresses
 from epochfence.transport.client import fetch_status
@@ -152,6 +154,20 @@ def test_cordon_aborts_no_step_and_outlasts_the_launcher(workspace):
     assert pool.wait_for_state(name, "cordoned").detail == "a noisy fan"
     pool.run_command("uncordon", pool.get_id(name))
     pool.wait_for_state(name, "spare")
+
+
+def test_cordon_lets_the_other_machines_of_its_group_end_their_programs(workspace):
+    pool = start_pool(workspace, 3, 3, 1)
+    name, slow_launcher = pool.find_name(3), pool.launchers[pool.find_name(5)]
+    fast_launcher, spare = pool.launchers[pool.find_name(4)], pool.find_name(None)
+    (path := workspace.directory / "hold-exit-of-rank-2").touch()
+    pool.run_command("cordon", pool.get_id(name))
+    fast_launcher.wait_for_matches("waiting for the group's other launchers", 2)
+    pool.launchers[spare].wait_for_matches("waiting for the group's other launchers")
+    time.sleep(5 * CHECK_SECONDS)
+    assert is_alive(int(slow_launcher.wait_for_matches(r"rank 2 \(pid (\d+)\)")[0]))
+    path.unlink()
+    pool.wait_for_state(spare, "training")
 
 
 def test_cordon_is_refused_at_the_minimum_and_for_an_unknown_machine(workspace):

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import os
 import signal
 import time
@@ -588,6 +589,7 @@ class GroupSupervisor:
     async def _wait_for_failure(self) -> str | None:
         watcher, started_at = self._watcher, time.monotonic()
         complete_at, warn_at = started_at, started_at + NO_REPLICA_WARNING_SECONDS
+        exit_deadline, silence_timeout = math.inf, self._settings.silence_timeout
         self._starts.record_start(started_at)
         while True:
             running = [p.exited for p in self._processes.values() if not p.exited.done()]
@@ -604,7 +606,11 @@ class GroupSupervisor:
             if not running:
                 return round_end.reason if round_end and not is_finished else None
             if round_end and not (round_end.is_draining or is_finished):
-                return round_end.reason
+                # Drained ranks exit by themselves, and a sibling launcher may only be faster.
+                exit_deadline = min(exit_deadline, time.monotonic() + silence_timeout)
+                is_exiting = self._is_drained or all(p.is_released for p in self._read_programs())
+                if not is_exiting or time.monotonic() > exit_deadline:
+                    return round_end.reason
             if watcher.requested_at > started_at + STALE_STATUS_SECONDS:
                 state = watcher.get_group_state(self.group)
                 if fault := self.health.find_fault(state, watcher.requested_at):
@@ -612,7 +618,7 @@ class GroupSupervisor:
                 self._record_replica_state()
                 # A restarted service also lists a program that has closed its Replica as absent.
                 if self.health.is_reconnection_overdue and await self._has_open_replica():
-                    return f"it did not reconnect within {self._settings.silence_timeout:g} s"
+                    return f"it did not reconnect within {silence_timeout:g} s"
                 if self.health.has_connected and state == "finished":
                     self._has_left = watcher.has_group_left(self.group)
                 if self._is_drained and (hung_rank := self._find_unreleased_rank()):
