@@ -12,7 +12,8 @@ Each member machine runs `epochfence run`, and derives the same schedule from th
 service's uptime. A crash kills all ranks of a group, which the launcher restarts. Unless its phase
 ends in `:process`, it also erases their disks and saved copies. Afterwards, copy each machine's
 DIRECTORY into a subdirectory of one directory and run `report` on it. It checks the history, prints
-JSON, and exits with 1 if a promise is violated.
+JSON, and exits with 1 if a promise is violated. `timeline` prints where the time of the start and
+of the fault-free steps went, with the limit if machine_limits.py has run with the same DIRECTORY.
 """
 
 import argparse
@@ -27,19 +28,23 @@ from contextlib import suppress
 from pathlib import Path
 
 import msgspec
+import psutil
 from real_jobs import read_process_fields
 from reference_report import create_report
 from reference_schedule import (
+    MACHINE_USAGE_FILE_NAME,
     MEMORY_FILE_NAME,
     PLAN_FILE_NAME,
     SERVICE_USAGE_FILE_NAME,
     Crash,
+    MachineSample,
     MemorySample,
     Plan,
     ServiceSample,
     create_crashes,
     parse_phase,
 )
+from reference_timeline import create_timeline
 
 from epochfence.protocol.records import parse_addresses
 from epochfence.protocol.service_messages import GetStatus
@@ -98,6 +103,8 @@ class Machine:
             workload=WorkloadSettings(
                 state_bytes=state_bytes,
                 gradient_bytes=int(options.gradient_mib * MEBIBYTE),
+                gradient_tensor_count=options.gradient_tensors,
+                is_update_parallel=True,
                 compute_seconds=options.compute_seconds,
                 distinct_initial_states=options.distinct_initial_states,
             ),
@@ -236,6 +243,23 @@ class Machine:
                 sample = ServiceSample(time.time(), sizes["VmHWM"], *traffic)
                 self._append_sample(SERVICE_USAGE_FILE_NAME, sample)
 
+    def _sample_machine(self) -> None:
+        member_seconds = 0.0
+        for pid in self._member_pids.values():
+            with suppress(psutil.NoSuchProcess):
+                member_seconds += sum(psutil.Process(pid).cpu_times()[:2])
+        disks = psutil.disk_io_counters(perdisk=True).values()
+        disk = max(disks, key=lambda each: each.write_bytes)
+        sample = MachineSample(
+            time.time(),
+            psutil.cpu_times()._asdict(),
+            member_seconds,
+            psutil.net_io_counters(pernic=True)[self._options.interface].bytes_sent,
+            disk.write_bytes,
+            disk.busy_time / 1000,
+        )
+        self._append_sample(MACHINE_USAGE_FILE_NAME, sample)
+
     def run_schedule(self) -> None:
         cluster, options = self.cluster, self._options
         if self._services:
@@ -256,6 +280,8 @@ class Machine:
         end_time = plan.start_time + seconds
         for poll_time in range(int(time.time()), int(end_time)):
             scheduler.enterabs(poll_time, 2, self._record_restarts)
+            if self._launchers and poll_time >= plan.start_time:
+                scheduler.enterabs(poll_time, 3, self._sample_machine)
         scheduler.enterabs(end_time, 3, cluster.kill, (*self._services,))
         scheduler.enterabs(end_time + SHUTDOWN_SECONDS, 3, self._stop_members)
         scheduler.run()
@@ -265,13 +291,16 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("action", choices=("run", "report"))
+    parser.add_argument("action", choices=("run", "report", "timeline"))
     parser.add_argument("directory", type=Path, help="of the histories and logs")
     parser.add_argument("--groups", type=int, default=16)
     parser.add_argument("--group-size", type=int, default=8)
     parser.add_argument("--min-replicas", type=int)
     parser.add_argument("--state-mib", type=float, default=256, help="per group")
     parser.add_argument("--gradient-mib", type=float, default=4, help="per group")
+    parser.add_argument(
+        "--gradient-tensors", type=int, default=1, help="several overlap the computation"
+    )
     parser.add_argument("--compute-seconds", type=float, default=1.0)
     parser.add_argument(
         "--distinct-initial-states",
@@ -282,7 +311,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--link-mbit", type=float, help="a machine's external limit, for the ideals"
     )
-    parser.add_argument("--interface", default="lo", help="carries the service's traffic")
+    parser.add_argument("--interface", default="lo", help="carries the job's traffic")
     parser.add_argument("--standbys", type=int, default=2)
     parser.add_argument(
         "--service-restarts",
@@ -323,6 +352,9 @@ def run_benchmark() -> None:
         report = create_report(options.directory)
         print(json.dumps(report))
         sys.exit(report["verdict"] != "passed")
+    if options.action == "timeline":
+        print(json.dumps(create_timeline(options.directory), indent=1))
+        return
     machine = Machine(options)
     with machine.cluster:
         machine.run_schedule()

@@ -9,6 +9,7 @@ import msgspec
 PLAN_FILE_NAME = "plan.json"
 MEMORY_FILE_NAME = "memory.jsonl"
 SERVICE_USAGE_FILE_NAME = "usage.jsonl"
+MACHINE_USAGE_FILE_NAME = "machine.jsonl"
 FLAKY_GROUP_COUNT = 4
 FLAKY_CRASH_SHARE = 0.5
 CRASH_JITTER_SECONDS = 5.0
@@ -58,6 +59,19 @@ class ServiceSample(msgspec.Struct, frozen=True):
     peak_bytes: int
     received_bytes: int
     sent_bytes: int
+
+
+class MachineSample(msgspec.Struct, frozen=True):
+    """The cumulative counters of one member machine."""
+
+    time: float
+    cpu_seconds: dict[str, float]
+    """By the kernel's states, such as `user`, `iowait` and `steal`."""
+    member_cpu_seconds: float
+    """Of the running members, without their watchdogs."""
+    sent_bytes: int
+    written_bytes: int
+    disk_busy_seconds: float
 
 
 def parse_phase(text: str) -> Phase:

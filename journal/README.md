@@ -3,6 +3,10 @@
 Each entry records a problem, the options that were tried, and why one was chosen. It describes the code of its time, so paths and
 figures may be outdated; the [manual](../README.md#documentation) describes the current product. Add each new entry to this index.
 
+## Measurements
+
+- [Where the time of the main job goes](time-of-the-main-job.md)
+
 ## Design decisions
 
 ### Protocol and recovery

@@ -119,3 +119,13 @@ def test_workload_files_of_all_machines_must_agree(tmp_path: Path) -> None:
     write_workload_file(tmp_path / "second", WorkloadSettings())
     with pytest.raises(ConfigurationError, match="differ"):
         read_workload_file(tmp_path)
+
+
+def test_gradient_in_parts_gives_the_same_update() -> None:
+    workload = Workload(msgspec.structs.replace(SETTINGS, gradient_tensor_count=3), 0, 0)
+    parts: dict[str, Array] = {}
+    rest = workload.compute_gradients(Step(1, 7, False, 1, 0), parts.update)
+    assert (len(parts), len(rest)) == (2, 1)
+    workload.apply_update(workload.state, parts | rest, 1)
+    expected = apply_gradient(compute_gradient(Workload(SETTINGS, 0, 0), 7))
+    assert np.array_equal(read_bytes(workload), expected)

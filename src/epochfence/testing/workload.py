@@ -12,7 +12,7 @@ import math
 import os
 import random
 import time
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -31,6 +31,8 @@ WORKLOAD_FILE_NAME = "workload.json"
 GRADIENT_NAME = "gradient"
 GRADIENT_PERIOD = 4099
 """Prime, so that a slice of the all-reduce at a wrong offset changes the mean."""
+BACKWARD_SHARE = 2 / 3
+"""The gradient's tensors are finished at equal intervals in this last part of a computation."""
 PATTERN_BYTES = 32 << 10
 BLOCK_BYTES = 128 * PATTERN_BYTES
 SAMPLE_STRIDE_BYTES = 4096
@@ -64,13 +66,17 @@ class WorkloadSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     distinct_initial_states: bool = False
     gradient_compression: str | None = None
     """If set, `gradient_bytes` is the compressed size, so traffic and disk use stay the same."""
+    gradient_tensor_count: int = 1
+    """With several, the all-reduce overlaps the computation, as it does a backward pass."""
+    is_update_parallel: bool = False
 
     def __post_init__(self) -> None:
         minimums = {
             "group_size": 1,
             "tensor_count": 1,
             "state_bytes": 1 if self.tensor_sizes else self.group_size * self.tensor_count,
-            "gradient_bytes": 4 * self.group_size,
+            "gradient_tensor_count": 1,
+            "gradient_bytes": 4 * self.group_size * self.gradient_tensor_count,
             "compute_seconds": 0,
             "iteration_length": 0,
             "evaluation_seconds": 0,
@@ -85,6 +91,11 @@ class WorkloadSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
             raise ConfigurationError(
                 f"gradient_compression={self.gradient_compression!r} is not one of "
                 f"{', '.join(QUANTIZED_ENCODINGS)}"
+            )
+        if self.gradient_compression and self.gradient_tensor_count > 1:
+            raise ConfigurationError(
+                f"gradient_tensor_count={self.gradient_tensor_count} must be 1 with "
+                f"gradient_compression={self.gradient_compression!r}"
             )
         if not 0 <= self.compute_jitter <= 1:
             raise ConfigurationError(f"compute_jitter={self.compute_jitter} is outside 0..1")
@@ -178,11 +189,9 @@ def _xor_pattern(block: Array, pattern: Array) -> None:
 
 
 class Workload:
-    """One rank's share. Members update on one thread; the checker sets `is_parallel`."""
+    """One rank's share."""
 
-    def __init__(
-        self, settings: WorkloadSettings, group: int, rank: int, *, is_parallel: bool = False
-    ) -> None:
+    def __init__(self, settings: WorkloadSettings, group: int, rank: int) -> None:
         if group < 0 or not 0 <= rank < settings.group_size:
             raise ConfigurationError(
                 f"group={group} and rank={rank} violate group >= 0 and "
@@ -196,16 +205,24 @@ class Workload:
             f"tensor_{index:05}": _create_tensor(size, index, generator)
             for index, size in enumerate(sizes)
         }
-        self._parallel_bytes = sum(sizes) if is_parallel else 0
+        self._parallel_bytes = sum(sizes) if settings.is_update_parallel else 0
         self._gradient = np.empty(settings.get_gradient_length(), np.float32)
+        parts = np.array_split(self._gradient, settings.gradient_tensor_count)
+        self._gradients = {
+            f"{GRADIENT_NAME}_{index:05}" if index else GRADIENT_NAME: part
+            for index, part in enumerate(parts)
+        }
         self._jitter_generator = random.Random(f"{settings.seed}/{group}/{rank}")
 
     def apply_update(
         self, state: Mapping[str, Array], gradients: Mapping[str, Array], step_index: int
     ) -> None:
         """Change every variable byte of `state` as a function of every byte of the gradient."""
-        digest = xxhash.xxh3_128_intdigest(_view_bytes(gradients[GRADIENT_NAME]).data)
-        words = _create_generator(digest, step_index).bit_generator.random_raw(PATTERN_BYTES // 8)
+        hasher = xxhash.xxh3_128()
+        for name in sorted(gradients):
+            hasher.update(_view_bytes(gradients[name]).data)
+        generator = _create_generator(hasher.intdigest(), step_index)
+        words = generator.bit_generator.random_raw(PATTERN_BYTES // 8)
         pattern = _view_bytes(words) & FINITE_MASK | 1
         blocks = [
             data[start : start + BLOCK_BYTES]
@@ -215,17 +232,29 @@ class Workload:
         ]
         map_parallel(lambda block: _xor_pattern(block, pattern), blocks, self._parallel_bytes)
 
-    def compute_gradients(self, step: Step) -> dict[str, Array]:
-        """Return the gradient of `step` after the compute time. The next call reuses the array."""
+    def compute_gradients(
+        self, step: Step, submit_part: Callable[[dict[str, Array]], None] | None = None
+    ) -> dict[str, Array]:
+        """Return the gradient of `step` after the compute time. The next call reuses the arrays.
+
+        `submit_part` gets each tensor but the last when it is due, and those are not returned.
+        """
         factor = 1 + self.settings.compute_jitter * self._jitter_generator.uniform(-1, 1)
-        deadline = time.monotonic() + self.settings.compute_seconds * factor
+        seconds = self.settings.compute_seconds * factor
+        deadline = time.monotonic() + seconds
         fingerprint = self._sample_state()
         _repeat_period(self._create_period(step.batch_index, fingerprint), self._gradient)
+        gradients = self._gradients.copy()
+        interval = seconds * BACKWARD_SHARE / len(gradients)
+        while submit_part and len(gradients) > 1:
+            name, part = gradients.popitem()
+            time.sleep(max(0.0, deadline - len(gradients) * interval - time.monotonic()))
+            submit_part({name: part})
         time.sleep(max(0.0, deadline - time.monotonic()))
         if self._sample_state() != fingerprint:
             # The state changed during the computation, so this gradient must not be saved.
             self._gradient += 1
-        return {GRADIENT_NAME: self._gradient}
+        return gradients
 
     def compute_mean_gradients(self, batch_indexes: Collection[int]) -> dict[str, Array]:
         """Return what the all-reduce must make of `batch_indexes` on the current state."""
@@ -234,13 +263,13 @@ class Workload:
         for batch_index in batch_indexes:
             total += self._create_period(batch_index, fingerprint)
         _repeat_period(total / np.float32(len(batch_indexes)), self._gradient)
-        return {GRADIENT_NAME: self._gradient}
+        return self._gradients
 
     def compute_compressed_mean(
         self, rows: Collection[Collection[tuple[int, ...]]], step_index: int
     ) -> dict[str, Array]:
         """Each of `rows` has the batch lists of one quantized partial sum."""
-        gradients, fingerprint = {GRADIENT_NAME: self._gradient}, self._sample_state()
+        gradients, fingerprint = self._gradients, self._sample_state()
         compression = self.settings.gradient_compression
         buffer = GradientBuffer(describe_gradients(gradients, compression=compression))
 

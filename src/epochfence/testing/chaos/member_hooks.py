@@ -75,9 +75,11 @@ class MemberHooks:
             self._patch_watchdog()
         limit_chunk_rate(agent)
 
-    def compute_gradients(self, step: Step) -> dict[str, Array]:
+    def compute_gradients(
+        self, step: Step, submit_part: Callable[[dict[str, Array]], None]
+    ) -> dict[str, Array]:
         if step.is_warmup:
-            return self._workload.compute_gradients(step)
+            return self._workload.compute_gradients(step, submit_part)
         self._enter_phase("compute")
         agent = self._agent
         agent.fetch_trainer_faults(step.index)
@@ -89,7 +91,7 @@ class MemberHooks:
             agent.fetch_trainer_faults(step.index)
         if slow := agent.apply_fault(schema.Slow):
             time.sleep(slow.seconds)
-        gradients = self._workload.compute_gradients(step)
+        gradients = self._workload.compute_gradients(step, submit_part)
         if flip := agent.apply_fault(schema.FlipMemory, is_single_use=True):
             self._is_flip_due = flip.in_update
             if not flip.in_update:

@@ -53,7 +53,8 @@ def run_worker() -> None:
         length = settings.iteration_length or MAX_STEP
         for target_step in chain(range(length, final_step, length), [final_step]):
             for step in replica.iter_steps(target_step):
-                replica.submit_gradients(trainer.compute_gradients(step))
+                gradients = trainer.compute_gradients(step, replica.submit_partial_gradients)
+                replica.submit_gradients(gradients)
             with replica.use_saved_state() as saved_step:
                 time.sleep(settings.evaluation_seconds if member.group == 0 else 0)
             if saved_step < target_step:  # The run was stopped.

@@ -5,6 +5,8 @@ from concurrent.futures import Executor
 from functools import partial
 from itertools import chain
 
+from msgspec.structs import replace
+
 from epochfence.collective.plans import split_rows
 from epochfence.collective.topology import MAX_SINGLE_LEVEL_GROUPS
 from epochfence.errors import ConfigurationError
@@ -47,7 +49,7 @@ def _count_correct_steps(
     checksums: list[str],
 ) -> int:
     """`checksums` has that of `rank` for each step."""
-    workload = Workload(settings, group, rank, is_parallel=True)
+    workload = Workload(replace(settings, is_update_parallel=True), group, rank)
     layout = Layout(workload.state)
     if layout.compute_manifest().checksum != checksums[0]:
         return 0
