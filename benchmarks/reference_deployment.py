@@ -5,8 +5,8 @@
 
 On many machines, give every machine the same options and EPOCHFENCE_TOKEN, and add:
 
-    --quorum HOST:PORT --machine-count N --role service
-    --quorum HOST:PORT --machine-count N --role members --machine-index I
+    --quorum HOST:PORT --run-id ID --machine-count N --role service
+    --quorum HOST:PORT --run-id ID --machine-count N --role members --machine-index I
 
 Each member machine runs `epochfence run`, and derives the same schedule from the seed and the
 service's uptime. A crash kills all ranks of a group, which the launcher restarts. Unless its phase
@@ -95,6 +95,7 @@ class Machine:
         service_options = {"data_dir": self._data_directory / "service"}
         if options.quorum:
             environment["EPOCHFENCE_QUORUM"] = service_options["listen"] = options.quorum
+            environment["EPOCHFENCE_RUN_ID"] = service_options["run_id"] = options.run_id
         self.cluster = cluster = Cluster(
             options.directory,
             group_count=options.groups,
@@ -334,11 +335,14 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--port-range", default="10000-16000")
     parser.add_argument("--role", choices=("all", "service", "members"), default="all")
     parser.add_argument("--quorum", metavar="HOST:PORT", help="the service's address")
+    parser.add_argument("--run-id", help="unique for each run with --quorum")
     parser.add_argument("--machine-index", type=int, default=0)
     parser.add_argument("--machine-count", type=int, default=1, help="of member machines")
     options = parser.parse_args()
     if (options.role != "all" or options.machine_count > 1) and not options.quorum:
         parser.error("--role and --machine-count need --quorum")
+    if options.quorum and not options.run_id:
+        parser.error("--quorum needs --run-id")
     if not 0 <= options.machine_index < options.machine_count:
         parser.error(f"--machine-index is outside 0..{options.machine_count - 1}")
     if any(phase.groups_per_crash >= options.groups for phase in options.phases):
