@@ -8,6 +8,7 @@ from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from itertools import accumulate, pairwise
 from pathlib import Path
+from statistics import median
 from typing import NamedTuple
 
 import msgspec
@@ -160,16 +161,16 @@ def measure_machines(directory: Path, interval: Interval) -> Figures:
 def compute_limit(
     workload: WorkloadSettings, plan: Plan, group_count: int, limits: list[MachineLimits]
 ) -> Figures:
-    """The least step time of plain training, if every machine were as fast as the slowest.
+    """The least step time of plain training, if every machine were as fast as the median.
 
     The update reads and writes the state, as a copy does. A ring all-reduce can start with the
     first gradient tensor, and its hops between the groups of one machine are free.
     """
     groups_per_machine = group_count / plan.machine_count
-    copy_rate = min(each.copy_rate for each in limits)
+    copy_rate = median(each.copy_rate for each in limits)
     update_seconds = groups_per_machine * workload.state_bytes / copy_rate
     sent_bytes = 2 * (1 - 1 / plan.machine_count) * workload.gradient_bytes
-    transfer_seconds = sent_bytes / min(each.network_rate for each in limits)
+    transfer_seconds = sent_bytes / median(each.network_rate for each in limits)
     overlap = BACKWARD_SHARE * (1 - 1 / workload.gradient_tensor_count) * workload.compute_seconds
     exposed_seconds = max(
         transfer_seconds - overlap, transfer_seconds / workload.gradient_tensor_count
