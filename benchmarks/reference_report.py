@@ -25,6 +25,8 @@ from epochfence.testing.workload import WorkloadSettings, read_workload_file
 
 Figures = dict[str, object]
 Interval = tuple[float, float]
+CLOCK_TOLERANCE_SECONDS = 1.0
+"""Each machine derives the times of the crashes from its own request to the service."""
 MAX_LISTED_ITEMS = 10
 NEARBY_STEP_COUNT = 8
 SERVICE_RESTART_SECONDS = 20.0
@@ -74,7 +76,8 @@ def compute_ideals(
 
 
 def has_crashed(plan: Plan, group: int, interval: Interval) -> bool:
-    return any(group in c.groups and interval[0] <= c.time <= interval[1] for c in plan.crashes)
+    start, end = interval[0], interval[1] + CLOCK_TOLERANCE_SECONDS
+    return any(group in c.groups and start <= c.time <= end for c in plan.crashes)
 
 
 def measure_disturbances(report: CheckReport, plan: Plan) -> Figures:

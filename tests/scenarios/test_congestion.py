@@ -96,3 +96,18 @@ def test_member_that_reconnects_without_its_directive_is_removed(
         job.connect_group(2, report)
     job.run_for(0.5)
     assert job.get_status().counters["removals"] == removal_count
+
+
+@pytest.mark.parametrize(("is_receiving", "group_count"), [(True, 5), (False, 4)])
+def test_probe_that_an_all_reduce_has_delayed_removes_no_group(is_receiving, group_count):
+    job = recover_job(7, 3)
+    job.heartbeat_fields[5]["unreachable"] = (6,)
+    job.wait_for_epoch()
+    job.heartbeat_fields[5].clear()
+    job.wait_until(lambda: job.get_messages(messages.ProbeLinks, 0))
+    job.heartbeat_fields[2]["is_receiving"] = is_receiving
+    job.run_for(0.2)
+    job.send_message(0, messages.LinksProbed((1,)))
+    job.heartbeat_fields[2].clear()
+    job.heartbeat_fields[3]["unreachable"] = (4,)
+    assert len(job.wait_for_epoch().groups) == group_count

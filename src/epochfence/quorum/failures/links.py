@@ -198,7 +198,9 @@ def _probe_failed_links(state: JobState) -> None:
 def handle_probe_result(state: JobState, group: Group, message: LinksProbed) -> None:
     unreachable = {peer for peer in message.unreachable if 0 <= peer < len(state.groups)}
     if state.suspicion.links.failure_count:
-        state.suspicion.links.record_probe(group.id, unreachable)
+        # An all-reduce that has started since the probe may have saturated the links.
+        if not (unreachable and is_reduce_advancing(state, state.get_members())):
+            state.suspicion.links.record_probe(group.id, unreachable)
         unreachable = state.suspicion.links.probe_failures.get(group.id, set())
     if not group.is_member:
         members = {peer for peer in unreachable if state.groups[peer].is_member}
