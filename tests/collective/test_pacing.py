@@ -143,3 +143,14 @@ def test_link_repeats_a_silent_handshake_with_a_new_socket(monkeypatch, backlog)
         wait_until(lambda: len(attempts) >= 3 or time.monotonic() > deadline)
         link.mark_removed()
     assert len(attempts) >= 3
+
+
+def test_limits_of_a_new_connection_hold_a_segment_of_the_final_size(connections):
+    """A connection starts with half of loopback's segment size. Smaller limits wait for timers."""
+    sender, receiver = connections
+    fragment_bytes = sender.fragment_bytes
+    sender.limit_flow(None)
+    for _ in range(4):
+        start_frame(sender)
+        assert transfer_frame(sender, receiver) is PayloadState.COMPLETE
+    assert fragment_bytes >= sender.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)

@@ -92,7 +92,8 @@ class PeerConnection:
         with suppress(OSError):
             limits = UNLIMITED
             if flow_rate and (progress := read_tcp_progress(self.socket)):
-                segment_bytes = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
+                # A window or a fragment below one segment is sent only by a timer of 200 ms.
+                segment_bytes = progress.max_segment_bytes
                 round_trip_seconds = progress.min_round_trip_us / 1e6
                 limits = compute_flow_limits(flow_rate, segment_bytes, round_trip_seconds) or limits
             if limits != self._limits:

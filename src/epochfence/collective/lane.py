@@ -29,12 +29,14 @@ from epochfence.collective.reduction import Block, CollectiveError, InputProgres
 from epochfence.errors import ProtocolError
 from epochfence.protocol.records import Address
 from epochfence.transport.credentials import Token
+from epochfence.transport.tcp_progress import read_tcp_progress
 
 logger = logging.getLogger(__name__)
 TICK_SECONDS = 0.2
 IDLE_KEEPALIVE_SECONDS = 1.0
 """A NAT or a firewall may drop a connection that is idle during a computation."""
 HELLO_TIMEOUT_TICKS = 50
+SILENCE_WARNING_TICKS = 25
 
 
 class Lane:
@@ -456,6 +458,13 @@ class Lane:
                 self._send_control(connection, Kind.PING)
             if silent_ticks >= UNREACHABLE_TICKS:
                 unreachable.append(link.peer)
+            if silent_ticks == SILENCE_WARNING_TICKS:
+                logger.warning(
+                    "the all-reduce has received nothing from group %d for %g s: %s",
+                    link.peer,
+                    silent_ticks * TICK_SECONDS,
+                    read_tcp_progress(connection.socket) if connection else "not connected",
+                )
         # On a saturated link, one flow or handshake can starve for seconds while others progress.
         self._ticks_without_payload += 1
         is_stalled = self._ticks_without_payload >= UNREACHABLE_TICKS

@@ -105,7 +105,7 @@ class ReceiveWindow:
                 self._min_round_trip_seconds, progress.min_round_trip_us / 1e6
             )
             self._min_stream_bytes = max(
-                self._min_stream_bytes, MIN_STREAM_SEGMENT_COUNT * progress.received_segment_bytes
+                self._min_stream_bytes, MIN_STREAM_SEGMENT_COUNT * progress.max_segment_bytes
             )
 
     def _get_stream_bytes(self) -> int:

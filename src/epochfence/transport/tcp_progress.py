@@ -6,17 +6,18 @@ import sys
 from contextlib import suppress
 from typing import NamedTuple
 
-_TCP_INFO = struct.Struct("=20xII24xI64xQQ8xII")
-"""Linux's tcpi_rcv_mss, tcpi_unacked, tcpi_last_data_recv, tcpi_bytes_acked, tcpi_bytes_received,
+_TCP_INFO = struct.Struct("=24xI24xI28xI32xQQ8xII")
+"""Linux's tcpi_unacked, tcpi_last_data_recv, tcpi_advmss, tcpi_bytes_acked, tcpi_bytes_received,
 tcpi_notsent_bytes and tcpi_min_rtt."""
 _BUSY_TIME = struct.Struct("=168xQ")
 """This is tcpi_busy_time, in microseconds."""
 
 
 class TcpProgress(NamedTuple):
-    received_segment_bytes: int
     unacknowledged_segment_count: int
     last_receive_age_ms: int
+    max_segment_bytes: int
+    """The interface's limit. TCP_MAXSEG and tcpi_rcv_mss start lower, and then grow to it."""
     acknowledged_bytes: int
     received_bytes: int
     unsent_bytes: int
