@@ -20,10 +20,10 @@ from epochfence.testing.workload import BACKWARD_SHARE, WorkloadSettings, read_w
 
 Figures = dict[str, object]
 Interval = tuple[float, float]
-PHASES = ("update_started", "update_applied", "computation_started", "computed", "reduced")
+PHASES = ("update_started", "update_applied", "computed", "gradient_released", "reduced")
 """The events of a step's critical path. The update is that of the previous step."""
 BACKGROUND_PHASES = ("update_synced", "update_saved")
-DELAYS = ("previous_all_reduce", "update", "checksum", "computation", "all_reduce")
+DELAYS = ("previous_all_reduce", "update", "computation", "verification_or_commit", "all_reduce")
 """The interval that ends with each of PHASES."""
 LISTED_MACHINE_COUNT = 5
 
@@ -59,11 +59,16 @@ def read_process(path: Path) -> Process:
             case "Applied" if started_at := steps[step + 1].get("update_started"):
                 applied_at = started_at + body.get("apply_seconds", 0.0)
                 steps[step + 1] |= {"update_applied": applied_at, "update_synced": time}
-            case "Computed":
-                started_at = time - body.get("compute_seconds", 0.0)
-                steps[step] |= {"computation_started": started_at, "computed": time}
+            case "Computed":  # This reply waits for the previous step's commit.
+                steps[step] |= {
+                    "compute_seconds": body["compute_seconds"],
+                    "gradient_released": time,
+                }
             case "Reduced":
                 steps[step]["reduced"] = time
+    for events in steps.values():
+        if "update_applied" in events and "compute_seconds" in events:
+            events["computed"] = events["update_applied"] + events["compute_seconds"]
     return Process(path.parents[1].name, json.loads(header)["time"], dict(steps))
 
 
@@ -124,7 +129,7 @@ def explain_tail(steps: list[StepTimes], limits: dict[str, MachineLimits]) -> Fi
     """Name the machines that finished their gradients last, and where they lost the time."""
     last_machines, excesses = Counter(), []
     for step in steps:
-        delays = np.diff(step.times[:, : len(PHASES) - 1], prepend=0)
+        delays = np.diff(step.times[:, : PHASES.index("computed") + 1], prepend=0)
         last = delays.sum(axis=1).argmax()
         last_machines[step.machines[last]] += 1
         excesses.append(delays[last] - np.median(delays, axis=0))
@@ -222,6 +227,9 @@ def create_timeline(directory: Path) -> Figures:
         "seconds_until_p90": {
             name: round(np.mean([each[name] for each in shares]), 3) for name in shares[0]
         },
+        "commit_seconds": get_percentiles(
+            [step.times[:, -1] - step.times[:, -2].max() for step in steps], 50, 99
+        ),
         "machines": measure_machines(directory, (start, end)),
         "tail": explain_tail(list(steps), limits),
     }
