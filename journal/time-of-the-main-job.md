@@ -3,8 +3,107 @@
 ## The question for many machines
 
 The main job has 256 groups whose ranks hold 5 GB each. One machine with 128 GB holds three such ranks, so every full-size figure so far
-has a one-level all-reduce over loopback, a shared disk and no tail. Only separate machines can show how long a step takes when 5 GB ranks
+had a one-level all-reduce over loopback, a shared disk and no tail. Only separate machines can show how long a step takes when 5 GB ranks
 use the two-level all-reduce, how much of that is waiting for the slowest machine, and what a lost machine then costs.
 
 Twenty machines are the smallest job with two levels and some margin, and check the method. The tail grows with the machine count, so the table
 itself needs the full 256 groups.
+
+## What ran
+
+**The full job did not fit.** Its 2,048 ranks need 14 GB each, or 28 TB, and 8 TB were available. Two jobs therefore split its size:
+
+| Job | Groups x ranks | State and gradient per rank | What has its full size |
+|---|---|---|---|
+| Wide | 256 x 1 | 5 GB and 1 GB | One rank's bytes, and its all-reduce with 255 others |
+| Many | 256 x 8 | 0.625 GB and 0.125 GB | The number of members. A group's ranks share one machine. |
+
+Each group had its own virtual machine with 6 AMD EPYC cores and 24 GiB, and the service had another. The links are tunnels with packets of 60,000 bytes that use the
+machines' cores, and other tenants shared the hosts. All members were real processes that carried data, with encryption and default settings.
+The computation is a sleep of 5 s, and the gradient's 48 tensors are submitted during its last two thirds. The update really changes every byte of the state.
+
+```sh
+machine_limits.py DIR --hosts ... --machine-index I
+reference_deployment.py run DIR --groups 256 --group-size 1 --state-mib 4768 --gradient-mib 954 --gradient-tensors 48 \
+    --compute-seconds 5 --copy-seconds 0 --warmup-seconds 60 --phases 130 10:10 130 --quorum ... --role ...
+reference_deployment.py timeline DIR
+```
+
+**The limit** is the step of plain training on the median machine: 5 s of computation, an update at the speed of a memory copy, and the part of a ring
+all-reduce that the backward pass cannot hide. The link's rate is that of bare TCP, measured just before on all machines at once.
+
+## The table
+
+Each column is one run, and covers only the three fault-free steps that were complete in its first phase. Times are seconds from the first member's start of the previous
+update. They include clock skew of tens of milliseconds. Both histories passed the checker, with every step recomputed.
+
+| | Wide, 20 machines | Wide, 256 machines |
+|---|---|---|
+| **Step: typical; slowest** | 12.6; 12.7 | 28.0; 32.2 |
+| **Limit** | 10.5 | 16.5 |
+| Step over the limit | 1.20 | 1.70 |
+| Bare TCP, MB/s: slowest machine; median | 158; 224 | 70; 138 |
+| The limit's transfer on the slowest machine | 12.0 | 28.4 |
+| **Phases: half; 90%; last** | | |
+| The previous update has arrived | 0.5; 2.4; 3.0 | 0.4; 3.3; 5.9 |
+| It is applied | 0.7; 2.6; 3.4 | 0.6; 3.5; 6.4 |
+| It is hashed and synced, in the background | 0.9; 2.9; 3.9 | 0.9; 3.8; 6.9 |
+| It is saved | 4.04; 4.05; 4.05 | 6.91; 6.93; 7.03 |
+| The gradient is computed | 5.8; 7.7; 8.5 | 5.7; 8.5; 11.5 |
+| The all-reduce has ended | 13.1; 13.9; 14.0 | 28.5; 34.0; 35.1 |
+| From the last sync to a member's commit: typical; slowest 1% | 0.078; 0.102 | 0.031; 0.091 |
+| **A member's mean seconds until 90% have the update** | 14.6 | 33.7 |
+| Computing | 5.07 | 5.06 |
+| Applying the update | 0.23 | 0.28 |
+| Verifying the state, or waiting for the previous commit | 0.13 | 1.56 |
+| Still in the previous all-reduce | 0.74 | 1.25 |
+| In the all-reduce, while a gradient was still missing | 2.39 | 4.21 |
+| In the all-reduce, after the last gradient | 4.60 | 17.68 |
+| Finished, and computing the next step | 1.46 | 3.66 |
+| **The median machine's counters** | | |
+| Cores of 6: member; all work; stolen by the host; idle | 0.75; 1.5; 0.4; 4.0 | 0.48; 1.1; 0.6; 4.3 |
+| Sending, as a share of its bare TCP rate | 60% | 52% |
+| Disk busy | 2.2% | 0.1% |
+| **Start: half; 90%; last** | | |
+| The program has created its state | 2.3; 5.0; 11.4 | 10.6; 15.0; 26.5 |
+| Step 0 is saved | 13.1 | 30.0 |
+| Step 1 is saved | 33.9 | 68.5 |
+| **One lost machine** | | |
+| Heal of 5 GB and two updates, beside the all-reduce | 22.8 | 45.8 |
+| Stall at the crash; at the admission | 5.2; 0.44 | Below the steps' noise |
+
+## Why the last ones were last
+
+They were in a row with a slower machine. All 16 members of a row finish together, and a row's delay follows the most starved machine in it (correlation 0.76 over
+the 16 rows): the two rows that were 3.4 and 4.3 s late on average each had a machine that lost 3.3 to 3.6 of its 6 cores to its host, and those cores also run its tunnel.
+No machine had more work, since all sent 71 to 75 MB/s. A late row then starts the next step late, which is 5.7 s of the last gradient's delay. Its update adds 0.5 s, and its computation 0.2 s.
+
+The members mostly wait. The median link sends for about 7 s, idles for about 7 s until the slowest row has exchanged its operands, and then does the same for the results.
+The step equals the time in which the slowest link can carry its 2 GB. Checksums, disks and the commit together are under 2% of the step.
+
+## The job with 2,048 members saved its first step after four minutes
+
+It has no column, because it never had a step with all members. Twelve healthy groups were removed on the way. The histories and counters showed three causes.
+
+**Flows stalled at one segment per 200 ms.** In one attempt, seven ranks of every group had finished, and the whole network was idle for 50 s. One machine sent a steady 2.5 MB/s,
+which is 33 KB per 200 ms to each of 15 peers. Pacing read the segment size from `TCP_MAXSEG`, but Linux limits that to half the peer's largest window, so a new connection reports
+30 KB of its 60 KB. A fragment of that size stays corked by `MSG_MORE`, and the socket stays unwritable by `TCP_NOTSENT_LOWAT`, until a timer sends it. A window of that size has the same effect.
+Eight ranks per link made the flows' shares small enough to reach this minimum. Pacing and the heal's window now use `tcpi_advmss`.
+
+| One new connection with limits for 100 KB/s, on an unlimited link with 60,000-byte packets | Before, MB/s | After, MB/s |
+|---|---|---|
+| Only the sender is limited | 1.8 | 1,516 |
+| Only the receiver | 0.5 | 1,739 |
+| Both | 0.2 | 1,398 |
+
+**Probes failed beside an all-reduce.** Probes start only while no all-reduce advances, but one that was still running when the next attempt began met saturated links. Its failures stayed on record,
+and removed two healthy groups at the next epoch change, 84 s later. The service now ignores failures that arrive while an all-reduce advances.
+
+**Two connections of one rank were silent for 45 s on an idle network.** I could not reproduce that with the same kernel, packet size, limits and 3% loss. A rank now logs the
+kernel's counters of a connection that has been silent for 5 s.
+
+## What stands in the way
+
+The slowest link does. Every member sends and receives two gradients, whatever its speed, so the step cannot be shorter than 28 s here, although the median link needs 14 s.
+A member that owns no slice would need only one gradient each way, which would hide any link of at least half the median's rate. That needs the groups to agree on new slices between two steps, and the slow
+rows changed every few steps. It was not built. A pool replaces a machine that stays slow, but this job had fixed indexes.
