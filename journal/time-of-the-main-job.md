@@ -83,7 +83,7 @@ The step equals the time in which the slowest link can carry its 2 GB. Checksums
 
 ## The job with 2,048 members saved its first step after four minutes
 
-It has no column, because it never had a step with all members. Twelve healthy groups were removed on the way. The histories and counters showed three causes.
+It has no column, because it never had a step with all members. Fourteen healthy groups were removed on the way. The histories and counters showed three causes.
 
 **Flows stalled at one segment per 200 ms.** In one attempt, seven ranks of every group had finished, and the whole network was idle for 50 s. One machine sent a steady 2.5 MB/s,
 which is 33 KB per 200 ms to each of 15 peers. Pacing read the segment size from `TCP_MAXSEG`, but Linux limits that to half the peer's largest window, so a new connection reports
