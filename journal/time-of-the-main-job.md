@@ -102,6 +102,8 @@ and removed two healthy groups at the next epoch change, 84 s later. The service
 **Two connections of one rank were silent for 45 s on an idle network.** I could not reproduce that with the same kernel, packet size, limits and 3% loss. A rank now logs the
 kernel's counters of a connection that has been silent for 5 s.
 
+Only the same 256 machines can show whether that job runs with these changes, since one connection in 15,000 was enough to stop it.
+
 ## What stands in the way
 
 The slowest link does. Every member sends and receives two gradients, whatever its speed, so the step cannot be shorter than 28 s here, although the median link needs 14 s.
