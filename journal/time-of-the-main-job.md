@@ -35,55 +35,55 @@ all-reduce that the backward pass cannot hide. The link's rate is that of bare T
 ## The table
 
 Each column is one run, and covers only the three fault-free steps that were complete in its first phase. Times are seconds from the first member's start of the previous
-update. They include clock skew of tens of milliseconds. Both histories passed the checker, with every step recomputed.
+update. They include clock skew of tens of milliseconds. All three histories passed the checker, with every step recomputed.
 
-| | Wide, 20 machines | Wide, 256 machines |
-|---|---|---|
-| **Step: typical; slowest** | 12.6; 12.7 | 28.0; 32.2 |
-| **Limit** | 10.5 | 16.5 |
-| Step over the limit | 1.20 | 1.70 |
-| Bare TCP, MB/s: slowest machine; median | 158; 224 | 70; 138 |
-| The limit's transfer on the slowest machine | 12.0 | 28.4 |
-| **Phases: half; 90%; last** | | |
-| The previous update has arrived | 0.5; 2.4; 3.0 | 0.4; 3.3; 5.9 |
-| It is applied | 0.7; 2.6; 3.4 | 0.6; 3.5; 6.4 |
-| It is hashed and synced, in the background | 0.9; 2.9; 3.9 | 0.9; 3.8; 6.9 |
-| It is saved | 4.04; 4.05; 4.05 | 6.91; 6.93; 7.03 |
-| The gradient is computed | 5.8; 7.7; 8.5 | 5.7; 8.5; 11.5 |
-| The all-reduce has ended | 13.1; 13.9; 14.0 | 28.5; 34.0; 35.1 |
-| From the last sync to a member's commit: typical; slowest 1% | 0.078; 0.102 | 0.031; 0.091 |
-| **A member's mean seconds until 90% have the update** | 14.6 | 33.7 |
-| Computing | 5.07 | 5.06 |
-| Applying the update | 0.23 | 0.28 |
-| Verifying the state, or waiting for the previous commit | 0.13 | 1.56 |
-| Still in the previous all-reduce | 0.74 | 1.25 |
-| In the all-reduce, while a gradient was still missing | 2.39 | 4.21 |
-| In the all-reduce, after the last gradient | 4.60 | 17.68 |
-| Finished, and computing the next step | 1.46 | 3.66 |
-| **The median machine's counters** | | |
-| Cores of 6: member; all work; stolen by the host; idle | 0.75; 1.5; 0.4; 4.0 | 0.48; 1.1; 0.6; 4.3 |
-| Sending, as a share of its bare TCP rate | 60% | 52% |
-| Disk busy | 2.2% | 0.1% |
-| **Start: half; 90%; last** | | |
-| The program has created its state | 2.3; 5.0; 11.4 | 10.6; 15.0; 26.5 |
-| Step 0 is saved | 13.1 | 30.0 |
-| Step 1 is saved | 33.9 | 68.5 |
-| **One lost machine** | | |
-| Heal of 5 GB and two updates, beside the all-reduce | 22.8 | 45.8 |
-| Stall at the crash; at the admission | 5.2; 0.44 | Below the steps' noise |
+| | Wide, 20 machines | Wide, 256 machines | Many, 256 machines, after the fixes below |
+|---|---|---|---|
+| **Step: typical; slowest** | 12.6; 12.7 | 28.0; 32.2 | 28.4; 29.2 |
+| **Limit** | 10.5 | 16.5 | 17.0 |
+| Step over the limit | 1.20 | 1.70 | 1.67 |
+| Bare TCP, MB/s: slowest machine; median | 158; 224 | 70; 138 | 91; 133 |
+| The limit's transfer on the slowest machine | 12.0 | 28.4 | 21.9 |
+| **Phases: half; 90%; last** | | | |
+| The previous update has arrived | 0.5; 2.4; 3.0 | 0.4; 3.3; 5.9 | 0.7; 3.7; 5.1 |
+| It is applied | 0.7; 2.6; 3.4 | 0.6; 3.5; 6.4 | 0.9; 4.0; 5.5 |
+| It is hashed and synced, in the background | 0.9; 2.9; 3.9 | 0.9; 3.8; 6.9 | 1.1; 4.3; 5.8 |
+| It is saved | 4.04; 4.05; 4.05 | 6.91; 6.93; 7.03 | 5.80; 5.82; 5.98 |
+| The gradient is computed | 5.8; 7.7; 8.5 | 5.7; 8.5; 11.5 | 5.9; 9.0; 10.6 |
+| The all-reduce has ended | 13.1; 13.9; 14.0 | 28.5; 34.0; 35.1 | 28.1; 30.0; 32.5 |
+| From the last sync to a member's commit: typical; slowest 1% | 0.078; 0.102 | 0.031; 0.091 | 0.042; 0.132 |
+| **A member's mean seconds until 90% have the update** | 14.6 | 33.7 | 29.1 |
+| Computing | 5.07 | 5.06 | 5.02 |
+| Applying the update | 0.23 | 0.28 | 0.19 |
+| Verifying the state, or waiting for the previous commit | 0.13 | 1.56 | 0.25 |
+| Still in the previous all-reduce | 0.74 | 1.25 | 1.19 |
+| In the all-reduce, while a gradient was still missing | 2.39 | 4.21 | 3.90 |
+| In the all-reduce, after the last gradient | 4.60 | 17.68 | 15.86 |
+| Finished, and computing the next step | 1.46 | 3.66 | 2.72 |
+| **The median machine's counters** | | | |
+| Cores of 6: member; all work; stolen by the host; idle | 0.75; 1.5; 0.4; 4.0 | 0.48; 1.1; 0.6; 4.3 | 0.75; 1.4; 0.5; 4.0 |
+| Sending, as a share of its bare TCP rate | 60% | 52% | 58% |
+| Disk busy | 2.2% | 0.1% | 0.2% |
+| **Start: half; 90%; last** | | | |
+| The program has created its state | 2.3; 5.0; 11.4 | 10.6; 15.0; 26.5 | 0.8; 2.3; 8.0 |
+| Step 0 is saved | 13.1 | 30.0 | 10.6 |
+| Step 1 is saved | 33.9 | 68.5 | 43.0 |
+| **One lost machine** | | | |
+| Heal of 5 GB and two updates, beside the all-reduce | 22.8 | 45.8 | 40.0 |
+| Stall at the crash; at the admission | 5.2; 0.44 | Below the steps' noise | About 5; about 10, where steps vary by 4 |
 
 ## Why the last ones were last
 
-They were in a row with a slower machine. All 16 members of a row finish together, and a row's delay follows the most starved machine in it (correlation 0.76 over
+In the wide job on 256 machines, they were in a row with a slower machine. All 16 members of a row finish together, and a row's delay follows the most starved machine in it (correlation 0.76 over
 the 16 rows): the two rows that were 3.4 and 4.3 s late on average each had a machine that lost 3.3 to 3.6 of its 6 cores to its host, and those cores also run its tunnel.
 No machine had more work, since all sent 71 to 75 MB/s. A late row then starts the next step late, which is 5.7 s of the last gradient's delay. Its update adds 0.5 s, and its computation 0.2 s.
 
 The members mostly wait. The median link sends for about 7 s, idles for about 7 s until the slowest row has exchanged its operands, and then does the same for the results.
 The step equals the time in which the slowest link can carry its 2 GB. Checksums, disks and the commit together are under 2% of the step.
 
-## The job with 2,048 members saved its first step after four minutes
+## The first run of 2,048 members saved one step in four minutes
 
-It has no column, because it never had a step with all members. Fourteen healthy groups were removed on the way. The histories and counters showed three causes.
+That run has no column, because it never had a step with all members. Fourteen healthy groups were removed on the way. The histories and counters showed three causes.
 
 **Flows stalled at one segment per 200 ms.** In one attempt, seven ranks of every group had finished, and the whole network was idle for 50 s. One machine sent a steady 2.5 MB/s,
 which is 33 KB per 200 ms to each of 15 peers. Pacing read the segment size from `TCP_MAXSEG`, but Linux limits that to half the peer's largest window, so a new connection reports
@@ -103,6 +103,8 @@ and removed two healthy groups at the next epoch change, 84 s later. The service
 kernel's counters of a connection that has been silent for 5 s.
 
 Only the same 256 machines can show whether that job runs with these changes, since one connection in 15,000 was enough to stop it.
+The second run is the table's last column. It removed no healthy group, and no connection was silent for 2.4 s. It had new machines and other changes of the all-reduce too, so the
+two fixes were not measured alone at this size, and the silent connections remain unexplained.
 
 ## What stands in the way
 
