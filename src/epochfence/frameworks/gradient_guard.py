@@ -11,8 +11,11 @@ from epochfence.errors import ConfigurationError, create_unsaved_change_error
 
 def _compute_norm(gradient: Tensor) -> float:
     values = gradient._values() if gradient.is_sparse else gradient
-    dtype = torch.promote_types(values.dtype, torch.float32)
-    return float(torch.linalg.vector_norm(values.detach(), dtype=dtype))
+    values, dtype = values.detach(), torch.promote_types(values.dtype, torch.float32)
+    if values.ndim > 1:  # A norm of all elements uses only one of torch's threads.
+        values = torch.linalg.vector_norm(values, dim=tuple(range(1, values.ndim)), dtype=dtype)
+        dtype = values.dtype
+    return float(torch.linalg.vector_norm(values, dtype=dtype))
 
 
 class GradientGuard:
