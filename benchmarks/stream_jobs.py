@@ -80,10 +80,15 @@ def run_lost_group(cluster: Cluster, arguments: argparse.Namespace) -> dict[str,
 def run_resize(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, Any]:
     start_groups(cluster, *range(3), BATCH_DELAY_SECONDS=str(arguments.batch_delay_seconds))
     cluster.wait_for_step(10, TIMEOUT_SECONDS)
-    start_groups(cluster, 3, 4, 5)
     options = [f"--quorum={cluster.addresses[0]}", "--groups=6", "--service-command-updated"]
     command = [sys.executable, "-m", "epochfence", "resize", *options]
-    subprocess.run(command, check=True, stdout=subprocess.DEVNULL, timeout=TIMEOUT_SECONDS)
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as resize:
+        # Its first line follows the request, before which the service refuses the new groups.
+        first_line = resize.stderr.readline()
+        start_groups(cluster, 3, 4, 5)
+        output = first_line + resize.communicate(timeout=TIMEOUT_SECONDS)[1]
+    if resize.returncode:
+        raise SystemExit(f"resize exited with code {resize.returncode}: {output.decode()}")
     return {"resize_step": cluster.wait_for_groups(range(6), TIMEOUT_SECONDS).saved_step}
 
 

@@ -135,8 +135,9 @@ class StateWorker:
         held: HeldUpdate = effect.update
         link, request_id = held.get_link(effect.link), effect.request_id
         start_write = partial(self._writer.start_early_write, held.update, link, effect.stripe)
-        # On a fast disk, an earlier write would only take cores from the apply.
-        early = start_write() if self._writer.is_disk_slow and not effect.may_fail else None
+        # Unless the program waits for the write, an earlier one only takes cores from the apply.
+        is_urgent = self._threads.take_commit_wait() or self._writer.is_disk_slow
+        early = start_write() if is_urgent and not effect.may_fail else None
         self._threads.wait_for_readers()
         reproduced = None
         try:

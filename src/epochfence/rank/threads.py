@@ -20,6 +20,7 @@ class RankThreads:
     def __init__(self, trainer: Trainer, fail: Callable[[BaseException], None]) -> None:
         """`fail` gets the exception of any background task."""
         self._trainer, self._fail = trainer, fail
+        self.take_commit_wait = trainer.take_commit_wait
         self._pool = ThreadPoolExecutor(POOL_THREAD_COUNT, "epochfence-pool")
         self._state_thread = ThreadPoolExecutor(1, "epochfence-state")
         self._state_task: Future[Any] | None = None

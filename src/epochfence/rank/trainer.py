@@ -34,6 +34,7 @@ class Trainer:
         self._logged_stall: tuple[float, str | None] = (0.0, None)
         self.stall_reason: str | None = "not connected to the group yet"
         self.is_blocked = self.is_running_task = False
+        self._has_awaited_commit = False
 
     @property
     def has_failed(self) -> bool:
@@ -84,8 +85,15 @@ class Trainer:
     def run_next_task(self, timeout: float | None = None) -> None:
         """Run the first task, even if steps precede it."""
         with self._condition:
-            task = self._wait_for_item(self.queue.take_task, timeout)
+            if (task := None if self._error else self.queue.take_task()) is None:
+                self._has_awaited_commit = True
+                task = self._wait_for_item(self.queue.take_task, timeout)
         self._run_task(task)
+
+    def take_commit_wait(self) -> bool:
+        """Return whether `run_next_task` has blocked since the last call."""
+        has_waited, self._has_awaited_commit = self._has_awaited_commit, False
+        return has_waited
 
     def _run_task(self, task: Task) -> None:
         self.is_running_task = True
