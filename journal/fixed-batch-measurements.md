@@ -21,3 +21,8 @@ ended before the last one, so the benchmark disables the backoff.
 |---|---|---|---|---|---|
 | 1 MB | 0.85 to 0.89 s | 1.13 to 1.17 s | 1.14 to 1.17 s | 0.84 to 0.85 s | 0.93 to 0.96 s |
 | 32 MB | 1.00 to 1.01 s | 1.23 to 1.38 s | 1.33 to 1.39 s | 0.99 to 1.29 s | 1.03 to 1.12 s |
+
+**The step without a group seemed marginal with 32 MB.** Its limit had counted a batch as its sleep of 0.1 s. A batch also takes 3 ms to add to the sum, as it does
+without a fault, so the benchmark now measures it. The steps after an exit took 0.989 to 0.996 of that limit in six runs. The step of the exit itself took 1.014, 1.058,
+1.022, 1.021, 1.020 and 1.027. It computes the lost batches singly, and each of its three earlier submissions copies the sum and verifies the state for 8 to 11 ms.
+Omitting those copies needs a leader that never reduces such a sum, and still a pass that finds values that are not finite. That would gain about 1% of one step per fault, and was not built.
