@@ -76,6 +76,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Costs per tensor and per learner](per-tensor-cost.md)
 - [Flipped bits in exports and in the service's log](stored-checksums.md)
 - [Hashing and copying beside a Python trainer](checksums-and-the-gil.md)
+- [Where the step of a real model goes](real-model-steps.md)
 - [Hashing inside Adam and the gradient copy](fused-hashes.md)
 - [Heal time in a real job](heal-time.md)
 - [Heals that restarted from zero](heal-restarts.md)
