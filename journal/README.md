@@ -35,6 +35,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [The service with thousands of groups](many-groups.md)
 - [The time of a cold start](cold-start.md)
 - [Three kinds of hang went undetected](undetected-hangs.md)
+- [Where a round of 131,072 ranks goes](control-plane-rounds.md)
 
 ### All-reduce and transport
 
