@@ -1,4 +1,4 @@
-"""A member that changes a module attribute in one step, once the file `change-step` names it.
+"""A member that changes a module attribute in the one step that finds the file `change`.
 
 The arguments are the job's directory and the attribute's name. Only `temperature` has an effect.
 """
@@ -15,7 +15,7 @@ from epochfence.torch import Replica
 
 def run_member(directory, name):
     torch.manual_seed(0)
-    model, path = torch.nn.Linear(2, 1), directory / "change-step"
+    model, path = torch.nn.Linear(2, 1), directory / "change"
     model.temperature = model.best_score = 1.0
     settings, wrapper = load_settings(), model
     is_last_rank = settings.rank == settings.group_size - 1
@@ -24,8 +24,9 @@ def run_member(directory, name):
         torch.distributed.init_process_group("gloo", store, rank=settings.rank, world_size=2)
         wrapper = torch.nn.parallel.DistributedDataParallel(model)
     with Replica(wrapper, torch.optim.SGD(model.parameters(), 0.01)) as replica:
-        for step in replica.iter_steps(1 << 30):
-            if is_last_rank and path.exists() and path.read_text() == str(step.index):
+        for _ in replica.iter_steps(1 << 30):
+            if is_last_rank and path.exists():
+                path.unlink()
                 setattr(model, name, 0.5)
             time.sleep(0.02)
             (wrapper(torch.ones(2)) * model.temperature).sum().backward()

@@ -6,6 +6,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
+from jobs.support import wait_for_result
 
 from epochfence.protocol.service_messages import RollBackJob
 from epochfence.testing.cluster import Cluster
@@ -30,9 +31,9 @@ def start_cluster(tmp_path):
 
 
 def change_attribute(cluster):
-    step_index = cluster.wait_until(lambda status: status.saved_step).saved_step + 50
-    (cluster.directory / "change-step").write_text(str(step_index))
-    return cluster.wait_for_step(step_index + 3)
+    (path := cluster.directory / "change").touch()
+    wait_for_result(lambda: not path.exists(), "the change")
+    return cluster.wait_for_step(cluster.wait_until(lambda _: True).saved_step + 5)
 
 
 def wait_for_error(cluster, member):
