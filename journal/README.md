@@ -42,6 +42,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A crash repeats almost nothing](crash-repair.md)
 - [All-reduce](all-reduce.md)
 - [Frames that arrive after an abort](late-frames.md)
+- [Where a crash's stall goes](crash-stall-phases.md)
 - [Crashes of the two-level all-reduce](two-level-crash-stall.md)
 - [Encrypting every connection](encryption.md)
 - [Gradient compression](gradient-compression.md)
