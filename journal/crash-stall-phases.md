@@ -52,6 +52,11 @@ In eight further crashes of 45 and 48 groups, aimed at the same interval, all me
 
 The one earlier stall of 5.2 s with 20 groups fits a partial repair, since one dropped handshake exceeded the inventory's timeout of 1 s. A silent handshake is now repeated after 0.3 s. I never reproduced that stall, so this is a guess.
 
+## A retry preceded the death
+
+At a load of 180, a crash at the very end of an all-reduce stalled 20 groups for 2.3 s. The peers reported their closed connections 0.1 s before the service learned of the death.
+It retried the step after 0.05 s, four groups undid their update, and nothing was left to repair. The retry of a large update now waits a tenth of a step. A test covers the delay; I did not time it.
+
 ## What failed
 
 - **Rows of 7 to 10 groups** instead of the square root, since a crash loses about 1/r with rows of r. With 20 groups in two rows, in the alternating runs above, the step rose from 2.07-2.20 to 2.16-2.26 s,

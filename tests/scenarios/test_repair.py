@@ -44,3 +44,17 @@ def test_closing_directive_names_the_lost_groups():
     job.run_tick()
     closing = next(d for d in job.get_messages(messages.Directive, 0) if d.is_closing)
     assert closing.lost_groups == (4,)
+
+
+@pytest.mark.parametrize(("is_large", "expected_attempts"), [(False, [1, 1]), (True, [0, 1])])
+def test_retry_of_a_large_update_waits_for_the_report_of_a_death(is_large, expected_attempts):
+    update_bytes = MIN_RESUMABLE_BYTES - 1 + is_large
+    job = start_job(update_bytes)
+    for _ in range(3):
+        job.run_for(5)
+        job.acknowledge_step(value=create_value(job.next_step), update_bytes=update_bytes)
+        job.run_tick()
+    job.send_message(0, messages.ReduceFailed(job.epoch.number, job.next_step, 0, (4,), "reset"))
+    for expected in expected_attempts:
+        job.run_for(0.35)
+        assert job.get_messages(messages.Directive, 0)[-1].attempt == expected

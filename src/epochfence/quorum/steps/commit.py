@@ -4,7 +4,7 @@ import statistics
 from collections.abc import Iterator
 
 from epochfence.protocol.adoption import can_epoch_save, can_save_value
-from epochfence.protocol.records import CommitRecord, StepValue
+from epochfence.protocol.records import MIN_RESUMABLE_BYTES, CommitRecord, StepValue
 from epochfence.protocol.schedule import (
     compute_list_digest,
     count_batches,
@@ -36,6 +36,8 @@ from epochfence.quorum.steps.warmup import plan_warmup
 
 RETRY_SECONDS = 0.05
 MAX_RETRY_SECONDS = 5.0
+REPAIR_DELAY_STEPS, MAX_REPAIR_DELAY_SECONDS = 0.1, 1.0
+"""A retry discards the results that a repair needs, so it waits this long for a death's report."""
 MAX_REDUCE_FAILURES = 3
 MAX_LISTED_TENSORS = 8
 SLOW_SYNC_SECONDS = 0.25
@@ -287,7 +289,11 @@ def handle_reduce_failure(state: JobState, group: Group, message: ReduceFailed) 
         return
     peers = [peer for peer in message.peers if 0 <= peer < len(state.groups)]
     # The usual cause is a death, whose epoch change arrives within this delay.
-    retry_at = state.now + get_retry_delay(state)
+    delay_seconds = get_retry_delay(state)
+    if state.checkpoints.update_bytes >= MIN_RESUMABLE_BYTES:
+        repair_seconds = REPAIR_DELAY_STEPS * (state.history.get_step_seconds() or 0.0)
+        delay_seconds = max(delay_seconds, min(repair_seconds, MAX_REPAIR_DELAY_SECONDS))
+    retry_at = state.now + delay_seconds
     for peer in peers or [group.id]:
         state.attempt.record_failed_link((group.id, peer), message.reason, retry_at)
     state.request_advance()
