@@ -159,6 +159,7 @@ class UpdateWorker:
         else:
             if not (is_started := submission.is_started):
                 self._stored_progress.checksums.clear()
+                buffer.align_blocks(self._stored_progress.read_ranges)
                 self._stored_progress = submission.progress
             submission.store_gradients(buffer, arrays, command.step)
             if not is_started:
