@@ -94,6 +94,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [The update log reuses one file per update](update-log-slots.md)
 - [Unreadable, deleted and full disks](disk-faults.md)
 - [Uploads and the witness](uploads-and-the-witness.md)
+- [Where a full-size step's time goes](full-size-step.md)
 
 ### Launcher, pool and monitoring
 
