@@ -268,7 +268,49 @@ removal or an aborted transfer. Restarts include the service's start without cac
 | `pause_service`: seconds to a saved step, on a loaded machine | 0.29 | 0.39 | 1 |
 | `restart_service`: seconds to a saved step | 0.57 (0.80, 1.08) | 1.72: **missed** | 1 |
 
-The figures above for 1,000 groups or more predate the service's aggregators.
+The figures above for 1,000 groups or more predate the service's aggregators. The next two sections predate the replies as columns.
+
+### Many groups
+
+`many_groups.py` timed the rounds of each shape for 8 or 10 s, one to three times, and each outage once, with a transfer in flight. It ran on 12 virtual cores of a machine whose other cores were busy.
+The service and a standby had one core each, and all leaders, aggregators and launchers shared the other ten.
+
+The services, the 32 aggregators of 2,048 groups, each leader's client and the clients of one launcher per 8 ranks were real and encrypted. The other ranks were represented only by the size of their
+leader's messages, so a round omits the time within a group. No member carried data or wrote a record file, and the leaders in one process shared the decoding of equal messages.
+
+| Groups x ranks | Round p50, ms | Round p99, ms | Service CPU per round, ms | Group loss to a saved step, s | Restart, s | Takeover, s |
+|---|---|---|---|---|---|---|
+| 256 x 64 | 11 | 17 | 9 | 0.04 | 0.7 | 0.8 |
+| 2,048 x 8 | 88, 96 | 126, 128: **missed** | 50, 55 | 0.26, 0.33: **missed** | 2.2: **missed** | 2.2 |
+| Target | | 100 | | 0.25 | 2 | 3 |
+| 2,048 x 64 | 97 to 103 | 141 to 154: **missed** in one of three | 65 to 70 | 0.28 to 0.36 | 3.4 | 3.4 |
+| Target | | 150 | | 1 | 5 | 5 |
+
+No healthy group was removed, and no transfer was aborted. With 2,048 groups, the service was idle for about a third of each round, and the idle standby used 5% of its core.
+Every launcher had a new status within 14 s of an outage. The launchers started after the first epoch, at 800 per second, because 16,384 of them need more than the
+machine's 20,000 open files until the aggregators exist. A pool of 16,384 machines was not part of these runs; its periodic review delays the service by 72 ms every 4 s.
+
+With `--half-core`, the service of 2,048 x 8 restarted in 5.4 s and took over in 3.3 s, and that of 2,048 x 64 needed 6.0 and 4.5 s. Again no healthy group was removed and no transfer was aborted,
+and every launcher had a new status within 17 s.
+
+`epochfence chaos scenarios/long/storm-1000.toml` passed its last run with 0.91 s, against a limit of 1 s. That margin is small: two runs before the last fixes **failed** with 1.003 and 1.31 s.
+
+### Large groups
+
+`large_groups.py --seconds 10` ran three times on one machine with 32 virtual cores. The service, all 16 leaders, one aggregator and its 64 ranks were real processes with encryption.
+Stand-ins sent the real messages of all other ranks, and no member carried data.
+
+| Groups x ranks | Round p50, ms | Round p99, ms | Group loss to a saved step, s | Restart of the service, s |
+|---|---|---|---|---|
+| 16 x 1,024 | 24 to 34 | 35 to 69 | 0.07 to 0.10 | 0.8 to 0.9 |
+| Target | | 100 | 0.25 | 2 |
+| 16 x 8,192 | 188 to 295 | 233 to 337: **missed** | 0.46 to 0.84 | 1.7 to 2.2 |
+| Target | | 150 | 1 | 5 |
+
+No group was removed. At 8,192 ranks the leaders are the limit, since each leader handles four replies per rank and step.
+
+With `3x8192 --real-ranks 8192 --compute-seconds 1`, one group has 8,192 real clients in 17 processes, and 128 real aggregators. It starts in 14 s, and
+a step takes 0.15 to 0.16 s beyond its computation. Only one of three runs was clean. In the other two the host was contended: one had an unplanned epoch change after the restart, and one did not end within 70 s.
 
 ## Loss of the service
 
