@@ -62,7 +62,7 @@ The leaders of the benchmark need 0.5 ms each, or one core-second per round. On 
 The leader of a single rank became about 9% more expensive (286 against 313 µs per round, in the least disturbed of three pairs of runs), probably since it also reads its replies as columns.
 
 **No gain is shown for many groups.** The final runs, in [Performance](../docs/performance.md#many-groups), are slower than the earlier ones, and twice as slow at 2,048 x 64. The machine's load
-was then above 100 on 32 cores, and that run also had a viewer. Three alternating runs of the old and the new code both timed out under that load, so a regression is not excluded.
+was then above 100 on 32 cores, and that run also had a viewer. Three pairs of simultaneous runs of the old and the new code all timed out under that load, so a regression is not excluded.
 The next step is to compare them, and to run 16 x 8,192, on 32 idle cores.
 
 A restart spends 38% in handshakes, 16% in imports and 14% in reviews. **Failed:** disabling the garbage collector before the first import gained nothing (400 against 399 ms).
