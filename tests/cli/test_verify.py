@@ -57,6 +57,34 @@ def test_verdict(workspace, options, factor, final_step, exit_code, expected_tex
     assert not any((workspace.directory / "production").iterdir())
 
 
+def test_existing_outputs_are_not_overwritten(workspace):
+    directory = workspace.directory
+    names = ("best.pt", "outputs/1/model.pt", "outputs/latest/model.pt")
+    (directory / "outputs" / "1").mkdir(parents=True)
+    (directory / "outputs" / "latest").symlink_to(directory / "outputs" / "1")
+    for name in names:
+        (directory / name).write_text("trained")
+    overwrite = f"for name in {names}: open(name, 'r+').write('ruined!')\n"
+    (directory / "train.py").write_text(overwrite + PROGRAM)
+    program = (sys.executable, "train.py", "1", 4)
+    command = workspace.start_program(*EPOCHFENCE, "verify", "--output-dir=kept", "--", *program)
+    assert command.wait_for_exit() == 0, command.stdout + command.stderr
+    assert {(directory / name).read_text() for name in names} == {"trained"}
+
+
+@pytest.mark.parametrize(("options", "exit_code"), [((), 2), (("--link", "data/tokens"), 0)])
+def test_large_input_must_be_declared(workspace, options, exit_code):
+    (workspace.directory / "data").mkdir()
+    (workspace.directory / "train.py").write_text("open('data/tokens')\n" + PROGRAM)
+    with (workspace.directory / "data" / "tokens").open("wb") as sparse_file:
+        sparse_file.truncate(2 << 30)
+    program = (sys.executable, "train.py", "1", 4)
+    command = workspace.start_program(*EPOCHFENCE, "verify", *options, "--", *program)
+    assert command.wait_for_exit() == exit_code, command.stdout + command.stderr
+    assert ("mostly in 'data'; pass --link" in command.stderr) == bool(exit_code)
+    (workspace.directory / "data" / "tokens").unlink()
+
+
 TORCH_PROGRAM = """
 import sys, time, torch
 from epochfence.torch import Replica

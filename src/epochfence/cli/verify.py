@@ -38,16 +38,22 @@ def verify_program(
         Path | None,
         typer.Option("--output-dir", help="Keep the jobs' logs and data in this new directory."),
     ] = None,
-    is_in_place: Annotated[
-        bool,
+    linked_paths: Annotated[
+        list[Path] | None,
         typer.Option(
-            "--in-place", help="Run in the current directory, not in one of links to its entries."
+            "--link",
+            exists=True,
+            help="Do not copy this path, which the program only reads. May be repeated.",
         ),
+    ] = None,
+    is_in_place: Annotated[
+        bool, typer.Option("--in-place", help="Run in the current directory, and not in a copy.")
     ] = False,
 ) -> None:
     """Compare a short uninterrupted job of a program with one that is killed and resumed."""
     from epochfence.launcher.verification.procedure import verify_resumption
     from epochfence.launcher.verification.trial import TrialSettings
+    from epochfence.launcher.verification.working_directory import WorkingDirectory
 
     options.require_positive("--timeout", timeout)
     if kill_steps and max(kill_steps) >= step_count:
@@ -63,8 +69,9 @@ def verify_program(
         directory = output_directory or Path(
             resources.enter_context(tempfile.TemporaryDirectory(prefix="epochfence-verify-"))
         )
+        source = None if is_in_place else WorkingDirectory(Path(), linked_paths or (), directory)
         settings = TrialSettings(
-            tuple(command), group_count, group_size, directory.absolute(), timeout, is_in_place
+            tuple(command), group_count, group_size, directory.absolute(), timeout, source
         )
         verdict = verify_resumption(
             settings, step_count, kill_steps or (), lambda text: print(text, file=sys.stderr)

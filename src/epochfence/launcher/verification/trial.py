@@ -15,6 +15,7 @@ import msgspec
 from epochfence.errors import UNDECLARED_STATE_PREFIX
 from epochfence.launcher.errors import CommandError, ExitCode
 from epochfence.launcher.verification.comparison import Trace
+from epochfence.launcher.verification.working_directory import WorkingDirectory
 from epochfence.monitoring.text import escape_control_characters
 from epochfence.protocol.verification import (
     DEPLOYMENT_SETTINGS,
@@ -46,8 +47,8 @@ class TrialSettings:
     output_directory: Path
     timeout_seconds: float
     """A job fails if it saves no step for this long."""
-    is_in_place: bool
-    """The program runs in the current directory, and not in one with links to its entries."""
+    working_directory: WorkingDirectory | None
+    """None runs the program in the current directory itself."""
 
 
 class Trial:
@@ -60,11 +61,9 @@ class Trial:
         self._trace_directory.mkdir(parents=True)
         self._log_path = self._directory / "output.log"
         self._working_directory = Path.cwd()
-        if not settings.is_in_place:  # One job's new files must not reach the next job.
+        if settings.working_directory:  # One job's files must not reach the next job.
             self._working_directory = self._directory / "work"
-            self._working_directory.mkdir()
-            for path in Path.cwd().iterdir():
-                (self._working_directory / path.name).symlink_to(path)
+            settings.working_directory.create_copy(self._working_directory)
 
     def _is_step_traced(self, step: int) -> bool:
         members = product(range(self._settings.group_count), range(self._settings.group_size))
