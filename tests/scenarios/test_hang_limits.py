@@ -52,7 +52,9 @@ def test_hung_learner_is_marked_and_its_successor_gets_twice_the_time():
         job.send_message(3, messages.Hello(3, 0, 1, process_id + 1, ADDRESS))
         job.send_message(3, replace(EMPTY_REPORT, job_id="job"))
         assert list_hung_groups(job, [3], limit - 1) == []
+        job.clear_messages()
         assert list_hung_groups(job, [3], limit + 1) == [3]
+        assert job.get_receivers(messages.LogStack) == {3}
 
 
 def test_contributors_that_block_enough_finished_spares_are_removed():

@@ -329,6 +329,8 @@ class GroupMachine:
                 self._pending_drain = None if message.is_cancelled else message
             case messages.LogWarning():
                 context.send_command(0, message)
+            case messages.LogStack():
+                context.broadcast_command(message)
             case messages.ProbeLinks():
                 self._probes = context.create_gather()
                 context.broadcast_command(message)
@@ -445,7 +447,7 @@ class GroupMachine:
         is_restoring = message.restores_initial_state
         if self._is_broken or is_restoring or not isinstance(self.role, HealDriver):
             if message.is_hung:
-                self.context.broadcast_command(ranks.LogStack(message.reason))
+                self.context.broadcast_command(messages.LogStack(message.reason))
             self.role, self._is_broken = HealDriver(self.context, is_restoring), False
             self.context.finish_at(saved_step)
         elif message.saved_step is not None:

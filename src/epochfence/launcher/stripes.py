@@ -97,7 +97,7 @@ class StripeServer:
         credentials = Credentials(self._settings.token, job_id=job_id, is_member_port=True)
         with await self._create_listener() as listener, closing(ChunkServer(None, index)) as server:
             address = Address(*listener.getsockname()[:2])
-            logger.info("serving the stripes of this machine's idle directories on %s", address)
+            logger.info("serving the saved data of groups that do not run here on %s", address)
             acceptor = asyncio.create_task(accept_clients(listener, credentials, accept_client))
             try:
                 while self._directories:

@@ -31,6 +31,7 @@ from epochfence.protocol.service_messages import (
     KeepAlive,
     Leave,
     LinksProbed,
+    LogStack,
     LogWarning,
     Ping,
     PrepareSource,
@@ -247,12 +248,6 @@ class Finish(Message, frozen=True):
     """A stop has lowered the final step, so later iterations are empty too."""
     run_number: int = 0
     """The group belongs to this run. It is 0 until the service has told the leader."""
-
-
-class LogStack(Message, frozen=True):
-    """The group was removed as hung."""
-
-    reason: str
 
 
 class CompareRepetition(Message, frozen=True):

@@ -590,6 +590,12 @@ class LogWarning(Message, frozen=True):
     text: str
 
 
+class LogStack(Message, frozen=True):
+    """The group is late or hung, so each rank logs where its program is."""
+
+    reason: str
+
+
 class DescribeState(Message, frozen=True):
     """A request for a digest of each tensor."""
 
@@ -748,7 +754,7 @@ FromService = (
     | AbortTransfers | WriteCheckpoint | Retain | DescribeState | Release | Status | LauncherStatus
     | ConfirmReport | CommandResult | SnapshotGrant | PrepareSource | ProbeLinks | LogWarning
     | Stop | PackedProposal | RestorePoints | CopyCheckpoint | PendingDrain
-    | EndStage | AuditDirective
+    | EndStage | AuditDirective | LogStack
     | UploadStripe | SharedExportResult
     | AssignMachine
 )  # fmt: skip

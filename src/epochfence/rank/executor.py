@@ -307,7 +307,7 @@ class RankExecutor:
                 self.threads.read_state(partial(self.warmup_check.record_refusal, effect.reason))
             case messages.LogWarning():
                 logger.warning("%s", effect.text)
-            case ranks.LogStack():
+            case messages.LogStack():
                 _log_stacks(effect.reason)
             case ranks.Finish():
                 self._has_finished = True

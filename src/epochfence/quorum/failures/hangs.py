@@ -5,6 +5,7 @@ the service resets that evidence.
 """
 
 from epochfence.protocol.schedule import get_max_list_length, list_contributors
+from epochfence.protocol.service_messages import LogStack
 from epochfence.quorum.epochs.removal import remove_member
 from epochfence.quorum.state import Group, JobState
 from epochfence.quorum.state.group import Role
@@ -267,6 +268,7 @@ def _mark_hung_learner(state: JobState, group: Group) -> None:
     _extend_start_limit(state, group)
     cause = f"made no progress outside the epoch for {group.session.get_busy_seconds():.0f} s"
     state.add_notice(cause, group)
+    state.send_message([group], LogStack(cause))
     has_computed = session.gradient_layouts or (session.report and session.report.was_member)
     is_in_step = has_computed and group.is_learner and not (group.position or group.heal.transfer)
     if is_in_step and state.commit and state.change.causes and not state.history.rollback:
