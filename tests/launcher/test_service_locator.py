@@ -1,6 +1,7 @@
 """A launcher's choice between a stalled, active service and a standby."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
@@ -16,16 +17,17 @@ STATUS = LauncherStatus(None, False, None, 2, 1, 2, frozenset(), {}, "recovering
 
 
 @pytest.mark.parametrize(
-    ("has_status", "has_exited", "has_taken_over", "expected"),
+    ("status_age", "has_exited", "has_taken_over", "expected"),
     [
-        (True, False, False, ACTIVE),
-        (False, False, False, STANDBY),
-        (True, True, False, STANDBY),
-        (True, False, True, STANDBY),
+        (0, False, False, ACTIVE),
+        (8, False, False, ACTIVE),
+        (11, False, False, STANDBY),
+        (0, True, False, STANDBY),
+        (0, False, True, STANDBY),
     ],
 )
-def test_launcher_stays_with_a_slow_service_that_sends_its_status(
-    monkeypatch, has_status, has_exited, has_taken_over, expected
+def test_launcher_stays_with_a_slow_service_that_has_sent_a_status(
+    monkeypatch, status_age, has_exited, has_taken_over, expected
 ):
     async def fetch_service_info(address, *_):
         if address == STANDBY:
@@ -33,10 +35,14 @@ def test_launcher_stays_with_a_slow_service_that_sends_its_status(
         return None if has_exited else await asyncio.Event().wait()
 
     async def send_command(*_):
-        return STATUS if has_status else None
+        return next(statuses, None)
 
+    statuses, now = iter([STATUS]), 0.0
     watcher = StatusWatcher((ACTIVE, STANDBY), Credentials(""))
     monkeypatch.setattr(locator, "fetch_service_info", fetch_service_info)
+    monkeypatch.setattr(locator, "time", SimpleNamespace(monotonic=lambda: now))
     monkeypatch.setattr(watcher, "send_command", send_command)
+    asyncio.run(watcher.refresh_status())
+    now += status_age
     asyncio.run(watcher.refresh_status())
     assert watcher.locator.address == expected

@@ -18,6 +18,8 @@ from epochfence.transport.sockets import connect_async
 
 STRAGGLER_SECONDS = 0.3
 """After one answer, a lost machine delays the choice by at most this long."""
+STALLED_SERVICE_TIMEOUT_SECONDS = 10.0
+"""A restart of all machines can overload the service for this long."""
 AGGREGATOR_RETRY_SECONDS = 60.0
 MAX_EMPTY_SUBSCRIPTION_COUNT = 4
 """An aggregator closes connections while it lacks the service, which may be its own fault."""
@@ -29,8 +31,7 @@ class ServiceLocator:
         self.address = quorum[0] if quorum else None
         """The preferred one of the services that answered last. It may be a standby."""
         self.backoff = ConnectionBackoff()
-        self.active_at = -math.inf
-        """At this time, the last status of an active service arrived."""
+        self._confirmed_until = -math.inf
         self._has_found_job = False
         self._refusal_count = 0
         self.aggregator: Address | None = None
@@ -42,6 +43,10 @@ class ServiceLocator:
     def route(self) -> tuple[Address | None, int]:
         """When this changes, all lasting connections are opened again."""
         return self.address, self._route_number
+
+    def record_active_status(self, *, is_stalled: bool) -> None:
+        """For a while after a stalled service's status, only its exit or a takeover changes it."""
+        self._confirmed_until = time.monotonic() + is_stalled * STALLED_SERVICE_TIMEOUT_SECONDS
 
     def set_aggregator(self, aggregator: Address | None) -> None:
         failed, retry_at = self._failed_aggregator
@@ -102,7 +107,7 @@ class ServiceLocator:
         """Update `address`. It stays if no service answers. `skipped` is not asked."""
         if len(self.known.get_addresses()) == 1:
             return
-        is_confirmed = time.monotonic() - self.active_at < STRAGGLER_SECONDS
+        is_confirmed = time.monotonic() < self._confirmed_until
         answers: dict[Address, ServiceInfo] = {}
         refusing_addresses: list[Address] = []
         tasks: dict[Address, asyncio.Task[None]] = {}

@@ -244,7 +244,7 @@ class StatusWatcher:
                 )
             self.status, self.requested_at = self._keep_drains(answer), requested_at
             self.locator.backoff.set_refresh_seconds(self.refresh_seconds)
-            self.locator.active_at = time.monotonic()
+            self.locator.record_active_status(is_stalled=answer.stall_kind is not None)
             self.is_resuming |= answer.is_resuming
             if answer.saved_step is not None:
                 self.saved_step, self.is_resuming = answer.saved_step, False
