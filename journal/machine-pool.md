@@ -100,3 +100,27 @@ A group's failures still count on all its machines, so a program that always cra
 
 Launchers start the members, so the benchmark cannot wait for them. It opens a pidfd for the process that each history file names, which gives the exit code from Linux 6.15 on, and leaves the product unchanged.
 A launcher's SIGKILL counts as injected only in a group that has lost a process since the last repair. One round with 18 machines passed with no missing evidence, and failed when one exit was edited to be uninjected.
+
+## Needless kills in the checked run
+
+The first checked run of 70 machines broke P6 eleven times in its first 6 s. The guess was that the service moved running machines while others arrived. It had not: a standby had.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A new job's service counts as not working after 2 s, so standbys serve a pool of their own. One saw few machines, and gave two occupied positions to spares, whose launchers then displaced the holders. | The standby's log has both moves. A rehearsal on the same code had 15 such kills. | A standby that knows no job assigns nothing, since it can never create one. |
+| A launcher left the service if a standby answered 0.3 s sooner. The service then found that machine absent. | The standby had most machines for 2 s, and the service found three absent. | A launcher stays with a stalled service that is only slow. |
+| In a cordon's drain, the first launcher to restart ended the round, and a slower sibling killed its released rank. | One of the rehearsal's cordons, 0.2 s after the release. | Drained ranks have `--silence-timeout` to exit. |
+
+The second change first held for only 0.3 s after a status. The next run started without a kill, but then shared its cores with other work at a load of 120 to 240.
+The service paused for up to 8 s after a power cut, and launchers again split between two pools. One power cut took 113 s and the next over 120 s, so the run failed, and was stopped.
+The change now holds for 10 s. A standby could also refuse to move machines while any active service answers it, but a service that only the standby reaches would then block every regrouping.
+
+A rehearsal with 8 groups of 2 stalled when a rack took four groups' ranks 0. That is the loss of a majority, so that shape cannot pass.
+
+## The time to replace a rack or a slow link
+
+A slow link is named after 13 slow steps, which is 80% of the window, and its drain takes one more. With slow steps of 3.3 s that is 47 s, within the target of 20 steps.
+
+After a lost rack, spares have their positions in under 3 s, the program starts in 1 s, and the heal takes two steps. Up to 5 s more pass if a rank 0 was lost: the new ranks
+wait for one handshake timeout before they join. By the code, the service redirects them to the silent leader's address. Withholding that redirect, or repeating the query during the
+connect, was not built.

@@ -33,3 +33,14 @@ lose goodput for good. The reference is instead the median of recent intervals w
 The first version showed 78.0% where the members' records gave 72.6%, with one slow link in 85 s. The steps before a
 suspicion had counted as undisturbed. They are now charged once the straggler is named. Charging them at the suspicion would
 count the random runs of long batches as losses.
+
+## A reference that never formed
+
+With 70 machines the status showed 76.2%, and the records 74.5%. A log of every interval in a rehearsal showed two causes.
+
+- A healthy group's link was suspected of 5% of the step in about half of the steps, which were no longer than the others. Such steps did not count as undisturbed, so a new
+  service had only 7 of the 8 intervals for a reference. The slow link then cost its estimate of 17% instead of its true 28%, which hid 6.5 s. With 20 machines nothing was suspected, and the figures agreed.
+- The step around a fault counted as useful for the median of the last 32 steps, which a straggler had raised by 0.1 to 0.2 s.
+
+Weakly suspected steps now replace missing intervals of the reference, and the step around a fault is measured against the reference. Ignoring weak suspicions was simpler, but a machine
+that becomes 15% slower would then cost nothing. Over the first 385 s of the next run, the status showed 78.9% and the records 79.2%.
