@@ -55,6 +55,7 @@ They are now 5 to 8, and the earlier ones are printed too.
 
 Over loopback a frame arrives in large parts, so no earlier profile showed the first row. Behind a link, each packet woke a lane, which took the GIL for the poll and for the read.
 The threshold was afterwards limited to the bytes that the flow has received in the current tick, since it also enlarges the receive window. The rows predate that limit.
+With it, the first row's case took 1,333, 1,370 and 1,364 ms against the earlier version's 1,932, 1,894 and 1,917, probably since the threshold grows anew after each tick.
 Paced flows do not use the threshold.
 
 ## All changes together
