@@ -80,6 +80,22 @@ def test_silent_peer_is_reported_only_once_no_other_data_arrives() -> None:
         wait_until(lambda: get_reports(cluster) == {(0, 1), (1, 0)})
 
 
+def test_member_that_only_sends_never_reports_its_busy_receivers() -> None:
+    with (
+        closing(Cluster(range(3), Tuning(Topology.DIRECT, 1))) as cluster,
+        closing(Relay(cluster.addresses[2])) as relay,
+    ):
+        cluster.addresses[2] = relay.address
+        cluster.set_epoch(1)
+        cluster.start_round(Round(range(3), (100,)), 1).check_results()
+        relay.filters["downstream"] = delay_bytes
+        # Each slice is one frame of 2.6 s, before whose end group 2 gets no result.
+        cluster.start_round(Round(range(3), (780_000,)), 2)
+        for _ in range(120):
+            time.sleep(0.02)
+            assert not get_reports(cluster)
+
+
 @pytest.mark.parametrize("topology", [Topology.DIRECT, Topology.STAR])
 @pytest.mark.parametrize("is_aborted", [False, True])
 def test_slow_link_is_not_reported(topology: Topology, is_aborted: bool) -> None:

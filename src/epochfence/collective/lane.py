@@ -36,6 +36,8 @@ TICK_SECONDS = 0.2
 IDLE_KEEPALIVE_SECONDS = 1.0
 """A NAT or a firewall may drop a connection that is idle during a computation."""
 HELLO_TIMEOUT_TICKS = 50
+BUSY_PING_TICKS = 2
+"""Below UNREACHABLE_TICKS, since a peer that only sends hears nothing but these pings."""
 SILENCE_WARNING_TICKS = 25
 
 
@@ -443,7 +445,7 @@ class Lane:
         unreachable = []
         self._tick_count += 1
         # While payloads arrive no peer is reported, and pings would only compete with them.
-        is_ping_due = self._ticks_without_payload or not self._tick_count % UNREACHABLE_TICKS
+        is_ping_due = self._ticks_without_payload or not self._tick_count % BUSY_PING_TICKS
         for link in self._mesh.links.values() if is_ping_due else ():
             if not self._is_needed(link):
                 continue
