@@ -1,7 +1,7 @@
 # Where the step of a real model goes
 
 **Problem.** With 3 groups of 4 cores on loopback, a transformer of 0.4M parameters took 1.9 times DDP's step, and one of 76M took 1.4 times.
-All figures are from `models_versus_ddp.py` on a shared Xeon machine with a load average of 30 to 80, with the data on tmpfs.
+Unless stated otherwise, figures are from `models_versus_ddp.py` on a shared Xeon machine with a load average of 30 to 80, with the data on tmpfs.
 
 ## Where the time goes
 
@@ -46,6 +46,12 @@ Three alternating runs before and after all changes, which include those of the 
 |---|---|---|---|
 | Transformer | 47.1, 43.5, 40.6 | 42.7, 38.7, 34.6 | 23.2, 22.8, 19.6 |
 | Convolutional, with SGD, which was not tuned on | 43.3, 35.5, 37.8 | 41.3, 31.5, 33.6 | 24.8, 24.1, 21.7 |
+| FSDP2 | 99.0, 94.5, 112.1 | 90.4, 73.0, 110.2 | 55.5, 86.0 |
+| The transformer on an idle AMD machine | 50.7, 42.6 | 43.6, 46.9, 41.5 | 27.8 to 30.5 |
+
+**The idle machine shows no gain beyond its noise.** A third run of the old code there did not end within 120 s, and it is unknown whether DDP's job or ours had stalled.
+The large recurrent and convolutional models were not measured. Single runs before these changes gave ratios of 0.46 for the small NumPy model, 1.85 with `int8`
+gradients, 1.38 for the large transformer, 0.99 for large FSDP2, and 1.13, 1.16 and 1.23 for the Trainer, Lightning and Accelerate.
 
 ## What failed
 
