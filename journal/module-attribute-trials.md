@@ -39,6 +39,17 @@ A statistic that is logged every tenth step could then have restarted a slow lea
 
 A process that a rollback has overtaken is restarted too, not refused: before the change, a new process has exactly the job's value.
 
+## Correct programs that the first version stopped
+
+An independent test ran small programs through crashes and rollbacks, and found these.
+
+| Program | Cause | Change |
+|---|---|---|
+| `if phase != last_phase` assigns the initial value, and every resume at that step is refused. | The assignment left no trace, and the guard skipped it in the trial. | Warm-ups record assignments. One that the last repetition skips makes the attribute derived. Counting every assignment would have admitted `scale *= 0.5 if index == 2 else 1`. |
+| The same with a buffer restarts after a rollback. | The first sample of a tensor that two steps had written counted as a change. | It no longer does. A value from the very step that a rollback repeats needs no trial either. |
+| A cache with the batch's key restarts in 4 of 7 admissions. | The record has another group's key. | A process requires no assignment of what it has filled in its first step or changed with a key. A missed second change of an integer is now undetected. |
+| A cache that is refilled in place gives wrong weights. | A trial that gets another batch keeps the key that it assigns, but the tensor was restored. | Such a trial, whose result is discarded anyway, substitutes nothing. |
+
 ## Cost
 
 `python benchmarks/attribute_scan.py`, three runs, a Llama model with 423 modules:
@@ -82,4 +93,4 @@ is correct in a new process and looks like the wrong one. Restoring would make i
 In a running job it passes as noise, since two members differ on one batch. Only two new processes of one group on one state would agree, as at a resume.
 That needs a restart of every noisy learner, and a job that keeps that state for the second process. It was not built, and is an expected failure.
 
-**Tests.** `tests/torch_adapter/test_attribute_trials.py`, `tests/torch_adapter/test_attribute_jobs.py` and `tests/frameworks/test_undeclared_state.py`.
+**Tests.** `tests/torch_adapter/test_attribute_trials.py`, `tests/torch_adapter/test_attribute_admissions.py`, `tests/torch_adapter/test_attribute_jobs.py` and `tests/frameworks/test_undeclared_state.py`.

@@ -8,6 +8,7 @@ cache, a statistic and a value that the step assigns give the same result there.
 import logging
 from collections.abc import Callable, Collection, Mapping
 from contextlib import ExitStack
+from operator import attrgetter
 from typing import Any
 
 from torch import nn
@@ -50,6 +51,15 @@ def _is_float(value: Value) -> bool:
     return value.is_scalar and bool(value.text) and isinstance(value.parse_scalar(), float)
 
 
+def _may_be_key(value: Value) -> bool:
+    return value.is_scalar and not _is_float(value)
+
+
+def _is_same_batch(first: Step, second: Step) -> bool:
+    get_inputs = attrgetter("index", "batch_index", "contributor_count", "consumed_batch_count")
+    return get_inputs(first) == get_inputs(second)
+
+
 def _split_by_name(values: _Values) -> list[_Values]:
     """A tensor keeps the scalars of its module, which may tell a step to recompute it."""
     parts = []
@@ -74,8 +84,9 @@ class AttributeTrials:
         self._get_program_values = get_program_values
         self._has_partial_warmups = has_partial_warmups
         self._record = create_empty_record()
-        self._is_record_current = True
-        self._step_index, self._has_contributed = 0, False
+        self._record_revision = 0
+        self._step: Step | None = None
+        self._has_computed = self._has_contributed = False
         self._computed_text = ""
         """The state's record as of this process's last computation."""
         self._trained: set[Attribute] = set()
@@ -84,6 +95,14 @@ class AttributeTrials:
         """Those that it has changed since, or assigned before the first step of a later loop."""
         self._counters: set[Attribute] = set()
         """Those that its last computation has changed."""
+        self._change_indexes: dict[Attribute, int] = {}
+        """The index of the step in which this process has last changed each attribute."""
+        self._cached: set[Attribute] = set()
+        """Those that may be a cache of the group's batch, which another group's need not equal."""
+        self._warmup_recorder: AssignmentRecorder | None = None
+        """It is nested in `_recorder`, and open only during one warm-up."""
+        self._warmup_assignments: set[Attribute] = set()
+        """Those that the last computation, a warm-up, has assigned even with an equal value."""
         self._due: list[_Values] = []
         self._may_split = False
         self.is_in_trial = False
@@ -101,11 +120,6 @@ class AttributeTrials:
     def _get_record_text(self) -> str:
         return str(self._get_program_values().get(ATTRIBUTES_KEY, ""))
 
-    def _find_changes(self) -> set[Attribute]:
-        changes = self._model.find_changes()
-        self._is_record_current &= not changes
-        return changes
-
     def _record_assignments(self, attributes: Collection[Attribute]) -> None:
         self._derived |= self._take_assignments()
         self._recorder = AssignmentRecorder(self._model, attributes)
@@ -117,8 +131,14 @@ class AttributeTrials:
         recorder, self._recorder = self._recorder, None
         return recorder.close() if recorder else set()
 
-    def close(self) -> None:
+    def _close_computation(self) -> set[Attribute]:
+        """Return the attributes that the computation has assigned, if it was a warm-up."""
         self._substitutions.close()
+        recorder, self._warmup_recorder = self._warmup_recorder, None
+        return recorder.close() if recorder else set()
+
+    def close(self) -> None:
+        self._close_computation()
         self._take_assignments()
 
     # Comparison with the job's values.
@@ -180,7 +200,11 @@ class AttributeTrials:
 
     def plan_trials(self) -> bool:
         values = self._select_substitutes(self._decode_values(self._get_record_text()))
-        values = {a: v for a, v in values.items() if a in self._counters or a not in self._derived}
+        assert self._step is not None
+        # After a rollback, a process may still have the value that it assigned in this very step.
+        index = self._step.index
+        derived = self._derived | {a for a, each in self._change_indexes.items() if each == index}
+        values = {a: v for a, v in values.items() if a in self._counters or a not in derived}
         self._due, self._required = [values] if values else [], []
         self._may_split = self._has_partial_warmups
         return bool(values)
@@ -214,10 +238,10 @@ class AttributeTrials:
 
     def end_loop(self, *, is_empty: bool) -> None:
         """`is_empty` means that no process has a step in this loop."""
-        self._substitutions.close()
+        self._close_computation()
         if is_empty and self._is_between_loops:
             return
-        self._derived |= self._find_changes()
+        self._derived |= self._model.find_changes()
         self._is_between_loops = True
         if not (self._has_contributed or self._required):
             self._take_assignments()  # Those before the loop that has ended are outdated.
@@ -225,9 +249,10 @@ class AttributeTrials:
 
     def _begin_later_loop(self, *, is_inside_loop: bool) -> None:
         """Every process repeats the changes between two loops, so no record needs them."""
-        self._is_between_loops, changes = False, self._find_changes()
+        self._is_between_loops, changes = False, self._model.find_changes()
         for attribute in changes:
             self._model.initial_values.pop(attribute, None)
+            self._change_indexes.pop(attribute, None)
         assigned = set() if self._required else self._take_assignments()
         self._derived = set() if is_inside_loop else self._derived | changes | assigned
 
@@ -238,6 +263,7 @@ class AttributeTrials:
         """
         previous, current = map(self._decode_values, (self._computed_text, self._get_record_text()))
         passed = {a for a, v in previous.items() if self._find_substitute(a, v)} - self._counters
+        passed |= self._cached
         for attribute, value in self._select_substitutes(current).items():
             if attribute not in passed and previous.get(attribute) != current[attribute]:
                 text = self._describe_values({attribute: value})
@@ -245,6 +271,7 @@ class AttributeTrials:
                 self._required.append(({attribute: value}, _create_restart_error(finding)))
                 if is_inside_loop:  # Only the coming step can replace the job's value.
                     self._derived.discard(attribute)
+                    self._warmup_assignments.discard(attribute)
         self._record_required_assignments()
 
     def _check_required_assignments(self) -> None:
@@ -258,28 +285,50 @@ class AttributeTrials:
     def begin_step(self, step: Step, *, is_inside_loop: bool, is_trial: bool) -> None:
         if self._error:
             raise self._error
-        self._substitutions.close()
+        self._close_computation()
         if self._is_between_loops:
             self._begin_later_loop(is_inside_loop=is_inside_loop)
-        has_gap = 0 < self._step_index < step.index - 1
-        self._step_index, self.is_in_trial = step.index, is_trial
-        if is_trial:
+        previous, self._step = self._step, step
+        # With another batch, the trial's result is discarded, and its step may refill a cache.
+        # Restoring only the substituted values would then leave a key with another key's tensor.
+        self.is_in_trial = is_trial and previous is not None and _is_same_batch(step, previous)
+        if self.is_in_trial:
             self._substitutions = substitute_values(self._model, self._due[0], self._counters)
-        elif has_gap:
+            return
+        if previous and previous.index < step.index - 1:
             self._require_missed_changes(is_inside_loop=is_inside_loop)
+        if step.is_warmup:
+            saved_values = self._decode_values(self._get_record_text())
+            differing = [a for a, value in saved_values.items() if self._find_substitute(a, value)]
+            self._warmup_recorder = AssignmentRecorder(self._model, differing)
+
+    def _select_cached(self, changes: set[Attribute], step_index: int) -> set[Attribute]:
+        """A cache is filled in a restarted process's first step, or changes with a key."""
+        if step_index > 1 and not self._has_computed:
+            return changes
+        new_values = {each: self._model.get_value(each) for each in changes - self._counters}
+        modules = {a.module for a, value in new_values.items() if _may_be_key(value)}
+        return {attribute for attribute in changes if attribute.module in modules}
 
     def finish_step(self, *, is_contributed: bool) -> Array:
         """Return the step's record. A warm-up and a step of weight zero are not contributed."""
+        assigned = self._close_computation()
         if self.is_in_trial:
             self.is_in_trial = False
-            self._substitutions.close()
             return self._record
-        self._counters, self._computed_text = self._find_changes(), self._get_record_text()
-        self._derived |= self._counters
+        changes, index = self._model.find_changes(), self._step.index if self._step else 0
+        self._cached |= self._select_cached(changes, index)
+        self._change_indexes.update(dict.fromkeys(changes, index))
+        self._counters, self._computed_text = changes, self._get_record_text()
+        # A trial would not repeat an assignment that a guard has skipped in this repetition.
+        # An assignment in each repetition, such as `scale *= 1`, may keep the job's value.
+        self._derived |= changes | (self._warmup_assignments - assigned)
+        self._warmup_assignments, self._has_computed = assigned, True
         if is_contributed:
             self._check_required_assignments()
             self._trained |= self._derived
             self._derived, self._required, self._has_contributed = set(), [], True
-        if not self._is_record_current:
-            self._record, self._is_record_current = pack_record(self._model, self._stage), True
+        if self._record_revision != self._model.revision:
+            self._record = pack_record(self._model, self._stage)
+            self._record_revision = self._model.revision
         return self._record

@@ -178,6 +178,9 @@ class ModuleValues:
     def has_tensors(self) -> bool:
         return bool(self._tensors or self.module._non_persistent_buffers_set)
 
+    def is_unwritten_tensor(self, name: str) -> bool:
+        return name in self._tensors and not self._tensors[name].is_written
+
     def find_changes(self) -> dict[str, Value] | None:
         """Return the previous values of changed scalars and written tensors, or None if idle."""
         if self._bindings is None or not self._bindings.is_unchanged():
@@ -190,6 +193,8 @@ class ModelValues:
         self._modules = {strip_wrappers(n): ModuleValues(m) for n, m in model.named_modules()}
         self.initial_values: dict[Attribute, Value] = {}
         """Of the attributes that have other values now, in the order of their first changes."""
+        self.revision = 0
+        """It increases whenever `get_value` has a new result."""
         self._active = {name: each for name, each in self._modules.items() if each.has_tensors}
         """These are checked one by one. A module that has changed once may do so in each step."""
         self._record_idle_bindings()
@@ -211,7 +216,10 @@ class ModelValues:
             if (previous_values := module.find_changes()) is not None:
                 self._active[module_name] = module
                 for name, previous in sorted(previous_values.items()):
-                    changes.add(attribute := Attribute(module_name, name))
+                    attribute, self.revision = Attribute(module_name, name), self.revision + 1
+                    # The first sample of a tensor that was VOLATILE is no change of that tensor.
+                    if not (previous is VOLATILE and module.is_unwritten_tensor(name)):
+                        changes.add(attribute)
                     initial = self.initial_values.setdefault(attribute, previous)
                     if initial == self.get_value(attribute):
                         del self.initial_values[attribute]
