@@ -50,6 +50,13 @@ An independent test ran small programs through crashes and rollbacks, and found 
 | A cache with the batch's key restarts in 4 of 7 admissions. | The record has another group's key. | A process requires no assignment of what it has filled in its first step or changed with a key. A missed second change of an integer is now undetected. |
 | A cache that is refilled in place gives wrong weights. | A trial that gets another batch keeps the key that it assigns, but the tensor was restored. | Such a trial, whose result is discarded anyway, substitutes nothing. |
 
+## A tensor in place of None
+
+The same test showed wrong weights after `if step.index == 6: model.table = ...`, since no trial had a value of another kind.
+After a rollback, the job's `None` is an exact substitute for a tensor of any size. After a resume, the trial needs all elements.
+A tensor of ones would refuse a program that computes the same values whenever its table is `None`.
+So the record's existing field holds a tensor of up to 256 bytes completely, and a larger one is an expected failure.
+
 ## Cost
 
 `python benchmarks/attribute_scan.py`, three runs, a Llama model with 423 modules:

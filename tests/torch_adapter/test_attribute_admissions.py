@@ -174,3 +174,39 @@ def test_trial_with_another_batch_keeps_a_cache_consistent():
     assert process.plan_trials(4, batch_index=0)
     expected = process.compute_step(4, batch_index=2, is_warmup=True, is_trial=True)
     assert process.check_and_train(4, batch_index=2) == expected == 12
+
+
+def assign_new_tensor(name, process, index, _):
+    if index == 3:
+        setattr(process.model, name, torch.full((1000,), 1.5))
+
+
+@pytest.mark.parametrize("name", ["table", "bias"])
+@pytest.mark.parametrize("saved_step", [0, 1])
+def test_rollback_before_a_new_tensor_restarts_the_process(name, saved_step):
+    (process := Process(values := {}, partial(assign_new_tensor, name))).train_steps(1, 4)
+    values.clear()
+    with pytest.raises(RestartRequiredError, match=f"model.{name} is None in the job and a tensor"):
+        process.check_and_train(saved_step + 1)
+
+
+def test_paused_member_that_misses_a_new_tensor_is_restarted():
+    def assign_table(process, index, _):
+        if index == 3:
+            process.model.table = torch.ones(4)
+
+    (paused := Process(values := {}, assign_table)).train_steps(1, 2)
+    Process(values, assign_table).train_steps(1, 4)
+    with pytest.raises(RestartRequiredError, match=r"model\.table is a tensor in the job and None"):
+        paused.compute_step(5)
+
+
+def test_rollback_keeps_a_cache_whose_tensor_is_not_recorded():
+    """Consecutive steps have replaced the table, so the record has only its key."""
+    process = Process(values := {}, replace_table_per_batch)
+    for index in (1, 2):
+        expected = process.compute_step(index, batch_index=index)
+    saved_values = dict(values)
+    process.train_steps(3, 5, batch_index=2)
+    values.update(saved_values)
+    assert process.check_and_train(3, batch_index=2) == expected

@@ -84,6 +84,39 @@ class ChangedBesideCache(ChangedInOneStep):
         self.model.temperature, self.model.examples = 0.5, [torch.ones(2)]
 
 
+class NewTensor(ChangedInOneStep):
+    length = 16
+
+    def configure_objects(self):
+        self.model.table = None
+        self.model.register_forward_hook(self.scale_outputs)
+
+    def scale_outputs(self, model, _, outputs):
+        return outputs if model.table is None else outputs * model.table[-1]
+
+    def change_model(self):
+        self.model.table = torch.linspace(1, 1.5, self.length)
+
+
+class NewBuffer(NewTensor):
+    def configure_objects(self):
+        self.model.register_buffer("table", None, persistent=False)
+        self.model.register_forward_hook(self.scale_outputs)
+
+
+class RemovedTensor(NewTensor):
+    def configure_objects(self):
+        super().configure_objects()
+        self.model.table = torch.full((1000,), 1.5)
+
+    def change_model(self):
+        self.model.table = None
+
+
+class NewLargeTensor(NewTensor):
+    length = 1000
+
+
 class CounterWithThreshold(Program):
     def configure_objects(self):
         def scale_outputs(model, _, outputs):
@@ -108,6 +141,9 @@ class CounterWithThreshold(Program):
         (AddedAttribute, r"model\.factor is 2 in the job and absent"),
         (ChangedDropout, r"model\.2\.p is 0\.5"),
         (ChangedBesideCache, r"model\.temperature is 0\.5"),
+        (NewTensor, r"model\.table is a tensor in the job and None in this process"),
+        (NewBuffer, r"model\.table is a tensor in the job and None in this process"),
+        (RemovedTensor, r"model\.table is None in the job and a tensor in this process"),
         (CounterWithThreshold, r"model\.call_count is \d+ in the job"),
     ],
 )
@@ -142,7 +178,9 @@ class IntegerBesideCache(AddedAttribute):
 
 
 @mark_known_issue("no trial has the changed value")
-@pytest.mark.parametrize("create_program", [ChangedMode, ChangedContainer, IntegerBesideCache])
+@pytest.mark.parametrize(
+    "create_program", [ChangedMode, ChangedContainer, IntegerBesideCache, NewLargeTensor]
+)
 def test_change_outside_the_record_is_refused(tmp_path, create_program):
     create_program().run_job(tmp_path, 2)
     with suppress(ProgramRefusedError):
@@ -203,6 +241,17 @@ class PartlyFilledTable(GrowingCache):
         self.model.register_forward_hook(add_positions)
 
 
+class OptionalCache(NewTensor):
+    """A step without the table computes the same factor."""
+
+    def scale_outputs(self, model, _, outputs):
+        return outputs * (1.5 if model.table is None else model.table[-1])
+
+
+class OptionalLargeCache(OptionalCache):
+    length = 1000
+
+
 class LoggedStatistics(Program):
     def configure_objects(self):
         def record_outputs(model, _, outputs):
@@ -231,6 +280,8 @@ class LoggedStatistics(Program):
         DerivedAtEachChange,
         GrowingCache,
         PartlyFilledTable,
+        OptionalCache,
+        OptionalLargeCache,
         LoggedStatistics,
     ],
 )
@@ -353,6 +404,15 @@ def test_full_record_keeps_the_modules_that_changed_first():
     values.find_changes()
     record = decode_values(values)
     assert not record.is_complete and record.values[Attribute("499", "p")].parse_scalar() == 0.25
+
+
+def test_full_record_omits_whole_tensors_before_any_module():
+    values = ModelValues(model := nn.Sequential(*(nn.Dropout() for _ in range(20))))
+    for module in model:
+        module.table = torch.rand(64)
+    model[-1].p = 0.25
+    values.find_changes()
+    assert decode_values(values).is_complete
 
 
 def test_tensor_that_each_step_writes_is_neither_recorded_nor_referenced():

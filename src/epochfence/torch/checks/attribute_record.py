@@ -13,12 +13,20 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from epochfence.state.memory import Array
-from epochfence.torch.checks.attribute_values import VOLATILE, Attribute, ModelValues, Value
+from epochfence.torch.checks.attribute_values import (
+    EMPTY_VALUES,
+    VOLATILE,
+    Attribute,
+    ModelValues,
+    Value,
+)
 
 ATTRIBUTES_KEY = "module_attributes"
 CAPACITY_BYTES = 1024
 MAX_ELEMENT_COUNT = 8
 """A record has this many changed elements of a tensor's sample."""
+MAX_WHOLE_TENSOR_BYTES = 256
+"""Of a tensor that has replaced None, a record has all elements up to this size, or else none."""
 _HEADER = struct.Struct(">IH")
 """The number of changed attributes, and the length. The all-reduce keeps the largest record."""
 
@@ -39,12 +47,18 @@ def select_changed_elements(value: Value, reference: Value, item_bytes: int) -> 
     return Value(value.kind, "", elements[indexes].tobytes(), tuple(positions[indexes].tolist()))
 
 
-def _encode_entry(model: ModelValues, attribute: Attribute) -> list[object]:
+def _encode_entry(model: ModelValues, attribute: Attribute, max_tensor_bytes: int) -> list[object]:
     value, initial = model.get_value(attribute), model.initial_values[attribute]
     if value.elements and value.kind == initial.kind:
         item_bytes = getattr(model.find_module(attribute), attribute.name).element_size()
         value = select_changed_elements(value, initial, item_bytes)
         return [*attribute, value.kind, "", value.elements.hex(), value.positions]
+    if (
+        initial in EMPTY_VALUES
+        and len(value.elements) <= max_tensor_bytes
+        and value.is_whole_tensor
+    ):
+        return [*attribute, value.kind, "", value.elements.hex(), ()]
     return [*attribute, value.kind, value.text, "", ()]
 
 
@@ -52,12 +66,15 @@ def create_empty_record() -> Array:
     return np.zeros(1, f"S{CAPACITY_BYTES}")
 
 
-def pack_record(model: ModelValues, stage: str | None) -> Array:
-    """If the capacity is too small, the modules that have changed last are omitted."""
+def pack_record(
+    model: ModelValues, stage: str | None, max_tensor_bytes: int = MAX_WHOLE_TENSOR_BYTES
+) -> Array:
+    """A full record omits whole tensors first, and then the modules that have changed last."""
     modules: dict[str, list[list[object]]] = {}
     for attribute in model.initial_values:
         if model.get_value(attribute) is not VOLATILE:
-            modules.setdefault(attribute.module, []).append(_encode_entry(model, attribute))
+            entry = _encode_entry(model, attribute, max_tensor_bytes)
+            modules.setdefault(attribute.module, []).append(entry)
     entry_count, module_count = sum(map(len, modules.values())), len(modules)
     while entry_count:
         entries = [entry for each in list(modules.values())[:module_count] for entry in each]
@@ -65,6 +82,8 @@ def pack_record(model: ModelValues, stage: str | None) -> Array:
         payload = zlib.compress(text.encode())
         if len(data := _HEADER.pack(entry_count, len(payload)) + payload) <= CAPACITY_BYTES:
             return np.array([data], f"S{CAPACITY_BYTES}")
+        if max_tensor_bytes:
+            return pack_record(model, stage, max_tensor_bytes=0)
         if not module_count:  # The name of the stage is too long.
             break
         module_count //= 2

@@ -28,7 +28,14 @@ from epochfence.torch.checks.attribute_record import (
     pack_record,
     select_changed_elements,
 )
-from epochfence.torch.checks.attribute_values import VOLATILE, Attribute, ModelValues, Value
+from epochfence.torch.checks.attribute_values import (
+    ABSENT,
+    EMPTY_VALUES,
+    VOLATILE,
+    Attribute,
+    ModelValues,
+    Value,
+)
 from epochfence.torch.checks.attribute_writes import AssignmentRecorder, substitute_values
 
 logger = logging.getLogger(__name__)
@@ -115,7 +122,7 @@ class AttributeTrials:
 
     @property
     def has_tensor_elements(self) -> bool:
-        return not all(value.is_scalar for value in self._due[0].values())
+        return any(value.positions for value in self._due[0].values())
 
     def _get_record_text(self) -> str:
         return str(self._get_program_values().get(ATTRIBUTES_KEY, ""))
@@ -162,10 +169,18 @@ class AttributeTrials:
         part = select_changed_elements(saved, own, item_bytes)
         return part if part.elements else None
 
+    def _is_substitutable(self, attribute: Attribute, saved: Value) -> bool:
+        """Between different kinds, only None and a whole tensor are exact substitutes."""
+        own = self._model.get_value(attribute)
+        if saved in EMPTY_VALUES and own.elements:
+            # A record omits a VOLATILE tensor, but may have the key that guards it.
+            return attribute not in self._cached
+        return saved.kind == own.kind or (own in EMPTY_VALUES and saved.is_whole_tensor)
+
     def _select_substitutes(self, saved_values: _Values) -> _Values:
         """A flag or a length may guard a value that no record holds, such as a larger cache."""
         values = {a: s for a, v in saved_values.items() if (s := self._find_substitute(a, v))}
-        unknown = {a for a, v in values.items() if v.kind != self._model.get_value(a).kind}
+        unknown = {a for a, v in values.items() if not self._is_substitutable(a, v)}
         modules = {attribute.module for attribute in unknown}
         return {
             attribute: value
@@ -175,12 +190,14 @@ class AttributeTrials:
 
     def _describe_values(self, values: _Values) -> str:
         def describe_value(value: Value) -> str:
-            return repr(value.parse_scalar()) if value.text else "absent"
+            if value.text:
+                return repr(value.parse_scalar())
+            return "a tensor" if value.elements else "absent" if value == ABSENT else "None"
 
         texts = [
             f"{attribute} is {describe_value(value)} in the job and "
             f"{describe_value(self._model.get_value(attribute))} in this process"
-            if value.is_scalar
+            if not value.positions
             else f"{attribute} has other elements in the job than in this process"
             for attribute, value in values.items()
         ]
@@ -263,7 +280,14 @@ class AttributeTrials:
         """
         previous, current = map(self._decode_values, (self._computed_text, self._get_record_text()))
         passed = {a for a, v in previous.items() if self._find_substitute(a, v)} - self._counters
-        passed |= self._cached
+        # The group that has written the record may never have filled this process's cache.
+        passed |= self._cached | {
+            attribute
+            for attribute, value in self._model.initial_values.items()
+            if value in EMPTY_VALUES
+            and value == current.get(attribute)
+            and self._model.get_value(attribute).elements
+        }
         for attribute, value in self._select_substitutes(current).items():
             if attribute not in passed and previous.get(attribute) != current[attribute]:
                 text = self._describe_values({attribute: value})

@@ -1,6 +1,7 @@
 """Describes a model's attributes and non-persistent buffers, and finds their changes."""
 
 import json
+import math
 import weakref
 from collections.abc import Iterable, Sized
 from functools import lru_cache
@@ -54,9 +55,24 @@ class Value(NamedTuple):
         value = json.loads(self.text)
         return tuple(value) if isinstance(value, list) else value
 
+    def parse_tensor_kind(self) -> tuple[torch.dtype, list[int]]:
+        """Return the dtype and the shape of a value with `elements`."""
+        name, bracket, shape = self.kind.removeprefix("torch.").partition("[")
+        return getattr(torch, name), json.loads(bracket + shape)
+
+    @property
+    def is_whole_tensor(self) -> bool:
+        if self.positions or not self.elements:
+            return False
+        dtype, shape = self.parse_tensor_kind()
+        return len(self.elements) == math.prod(shape) * dtype.itemsize
+
 
 SCALAR_KIND = "scalar"
 ABSENT = Value(SCALAR_KIND)
+NONE_BUFFER = Value("a ellipsis")
+"""A non-persistent buffer of None is no scalar, since only a tensor can replace it."""
+EMPTY_VALUES = frozenset({ABSENT, Value(SCALAR_KIND, "null"), NONE_BUFFER})
 VOLATILE = Value("volatile")
 """A tensor that consecutive steps have written. Reading it would wait for its device each time."""
 
@@ -156,7 +172,7 @@ class ModuleValues:
         module, attributes = self.module, vars(self.module)
         objects = {name: attributes[name] for name in attributes.keys() - _IGNORED_ATTRIBUTES}
         for name in module._non_persistent_buffers_set & module._buffers.keys():
-            # A buffer of None is no scalar, since only a tensor can replace it.
+            # `_describe_object` returns NONE_BUFFER for Ellipsis.
             objects[name] = Ellipsis if (tensor := module._buffers[name]) is None else tensor
         tensors, self._tensors, values = self._tensors, {}, {}
         for name, value in objects.items():
@@ -205,6 +221,12 @@ class ModelValues:
 
     def find_module(self, attribute: Attribute) -> nn.Module | None:
         return values.module if (values := self._modules.get(attribute.module)) else None
+
+    def find_device(self, attribute: Attribute) -> torch.device:
+        """No record has a tensor's device, so it is that of its module or of the model."""
+        modules = (self._modules[name].module for name in (attribute.module, *self._modules))
+        devices = (parameter.device for module in modules for parameter in module.parameters())
+        return next(devices, torch.device("cpu"))
 
     def get_value(self, attribute: Attribute) -> Value:
         return self._modules[attribute.module].values.get(attribute.name, ABSENT)

@@ -9,6 +9,7 @@ from torch import Tensor, nn
 
 from epochfence.torch.checks.attribute_values import (
     ABSENT,
+    NONE_BUFFER,
     Attribute,
     ModelValues,
     Value,
@@ -18,25 +19,38 @@ from epochfence.torch.checks.attribute_values import (
 _MISSING = object()
 
 
-def _set_entry(entries: dict[str, object], name: str, value: object) -> None:
+def _set_entry(entries: dict[str, Any], name: str, value: object) -> None:
     if value is _MISSING:
         entries.pop(name, None)
     else:
         entries[name] = value
 
 
+def _create_object(value: Value, device: torch.device) -> object:
+    if value.is_whole_tensor:
+        dtype, shape = value.parse_tensor_kind()
+        return (
+            torch.frombuffer(bytearray(value.elements), dtype=dtype)
+            .view(shape)
+            .to(device, copy=True)
+        )
+    if value == ABSENT:
+        return _MISSING
+    return None if value == NONE_BUFFER else value.parse_scalar()
+
+
 @contextmanager
-def _substitute_scalar(
-    module: nn.Module, name: str, value: Value, *, is_counter: bool
+def _substitute_object(
+    module: nn.Module, name: str, substitute: object, *, is_counter: bool
 ) -> Iterator[None]:
-    """A value that the block assigns remains, since it may guard another change of the block."""
-    attributes = vars(module)
+    """A value that the block assigns or writes remains, since it may belong to another change."""
+    attributes: dict[str, Any] = module._buffers if name in module._buffers else vars(module)
     previous = attributes.get(name, _MISSING)
-    _set_entry(
-        attributes, name, substitute := _MISSING if value == ABSENT else value.parse_scalar()
-    )
+    _set_entry(attributes, name, substitute)
+    version = getattr(substitute, "_version", None)
     yield
-    if is_counter or attributes.get(name, _MISSING) is substitute:
+    is_written = version != getattr(substitute, "_version", None)
+    if is_counter or (attributes.get(name, _MISSING) is substitute and not is_written):
         _set_entry(attributes, name, previous)
 
 
@@ -60,10 +74,10 @@ def substitute_values(
     for attribute, value in values.items():
         module, name = model.find_module(attribute), attribute.name
         assert module is not None
-        if value.is_scalar:
-            is_counter = attribute in counters
+        if value.is_scalar or value == NONE_BUFFER or value.is_whole_tensor:
+            substitute = _create_object(value, model.find_device(attribute))
             substitutions.enter_context(
-                _substitute_scalar(module, name, value, is_counter=is_counter)
+                _substitute_object(module, name, substitute, is_counter=attribute in counters)
             )
         # The program may have replaced the tensor after its last submission.
         elif isinstance(tensor := getattr(module, name, None), Tensor) and (
