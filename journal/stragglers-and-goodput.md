@@ -44,3 +44,12 @@ With 70 machines the status showed 76.2%, and the records 74.5%. A log of every 
 
 Weakly suspected steps now replace missing intervals of the reference, and the step around a fault is measured against the reference. Ignoring weak suspicions was simpler, but a machine
 that becomes 15% slower would then cost nothing. Over the first 385 s of the next run, the status showed 78.9% and the records 79.2%.
+
+## An error in the other direction, which is open
+
+A complete run on that code passed the checker, but its status showed 70.0% and its records 74.8%, which is about 85 s of extra loss. The benchmark deletes the incident logs, so the cause is not proven.
+The logs of the preceding, stopped run had no such error: their sum was the wall time, and their goodput was within 0.9 points after 1,052 s.
+
+The likely cause is an outage that `serve` opens from the outdated mark of its own log. It corrects that once it has copied a standby's log. A standby that takes over before then ends the
+copied incident with all its seconds, and the merge prefers the larger of two ended incidents. In the failed run a standby took over beside a restarted `serve` after four of the seven power cuts.
+Two trackers reproduce that order: an outage of 10 s counted as 79 s.
