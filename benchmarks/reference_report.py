@@ -25,7 +25,7 @@ from epochfence.testing.workload import WorkloadSettings, read_workload_file
 
 Figures = dict[str, object]
 Interval = tuple[float, float]
-CLOCK_TOLERANCE_SECONDS = 1.0
+CLOCK_TOLERANCE_SECONDS = 0.1
 """Each machine derives the times of the crashes from its own request to the service."""
 MAX_LISTED_ITEMS = 10
 NEARBY_STEP_COUNT = 8

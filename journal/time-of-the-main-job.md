@@ -29,6 +29,9 @@ reference_deployment.py run DIR --groups 256 --group-size 1 --state-mib 4768 --g
 reference_deployment.py timeline DIR
 ```
 
+This benchmark's update now uses all cores, as an optimizer does; its earlier runs used one. Its report also allows a crash to precede the service's plan by 0.1 s, since the three
+crashes came 27 to 54 ms early and were counted as removals of healthy groups.
+
 **The limit** is the step of plain training on the median machine: 5 s of computation, an update at the speed of a memory copy, and the part of a ring
 all-reduce that the backward pass cannot hide. The link's rate is that of bare TCP, measured just before on all machines at once.
 
