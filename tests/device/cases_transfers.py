@@ -2,6 +2,7 @@
 
 import threading
 from contextlib import closing
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -194,7 +195,8 @@ def test_abort_waits_for_the_copy_of_the_update_that_it_undoes():
             super().wait_for_readers()
 
     backend, tensors, arrays = create_counting_backend()
-    with closing(backend), closing(ObservedThreads(None, errors.append)) as threads:
+    trainer = SimpleNamespace(take_commit_wait=lambda: False)
+    with closing(backend), closing(ObservedThreads(trainer, errors.append)) as threads:
         callbacks = Callbacks(apply_update=None, on_saved=None, compute_summand=None)
         worker = StateWorker(backend, callbacks, None, None, threads, completions.append)
         backend.shard.save_initial_state()
