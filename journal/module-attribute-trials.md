@@ -46,7 +46,7 @@ An independent test ran small programs through crashes and rollbacks, and found 
 | Program | Cause | Change |
 |---|---|---|
 | `if phase != last_phase` assigns the initial value, and every resume at that step is refused. | The assignment left no trace, and the guard skipped it in the trial. | Warm-ups record assignments. One that the last repetition skips makes the attribute derived. Counting every assignment would have admitted `scale *= 0.5 if index == 2 else 1`. |
-| The same with a buffer restarts after a rollback. | The first sample of a tensor that two steps had written counted as a change. | It no longer does. A value from the very step that a rollback repeats needs no trial either. |
+| The same with a buffer restarts after a rollback. | The first sample of a tensor that two steps had written counted as a change. | It no longer does. Exempting a value from the very step that a rollback repeats was wrong, since that step may assign it after its forward pass. Such a rollback restarts the process. |
 | A cache with the batch's key restarts in 4 of 7 admissions. | The record has another group's key. | A process requires no assignment of what it has filled in its first step or changed with a key. A missed second change of an integer is now undetected. |
 | A cache that is refilled in place gives wrong weights. | A trial that gets another batch keeps the key that it assigns, but the tensor was restored. | Such a trial, whose result is discarded anyway, substitutes nothing. |
 

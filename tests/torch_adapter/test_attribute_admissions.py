@@ -78,7 +78,7 @@ def test_guarded_assignment_resumes_at_every_step(prepare_step, saved_step):
 
 
 @pytest.mark.parametrize("prepare_step", [assign_scale_per_phase, fill_mask_per_phase])
-def test_guarded_assignment_needs_no_restart_after_any_rollback(prepare_step):
+def test_guarded_assignment_restarts_only_if_a_rollback_repeats_its_step(prepare_step):
     for last_index in range(2, 16):
         for saved_step in range(1, last_index):
             (process := Process(values := {}, prepare_step)).train_steps(1, saved_step)
@@ -87,7 +87,27 @@ def test_guarded_assignment_needs_no_restart_after_any_rollback(prepare_step):
                 process.compute_step(index)
             values.clear()
             values.update(saved_values)
-            assert process.check_and_train(saved_step + 1) == expected
+            try:
+                actual = process.check_and_train(saved_step + 1)
+            except RestartRequiredError:
+                assert (saved_step + 1) % 5 == 0
+                actual = Process(values, prepare_step).check_and_train(saved_step + 1)
+            assert actual == expected
+
+
+def test_rollback_to_a_step_that_assigns_after_its_forward_pass_restarts():
+    def assign_late(process, index, _):
+        process.model.width = int(4 * process.model.scale)  # The forward pass reads `scale`.
+        if index == 5:
+            process.model.scale = 0.5
+
+    (process := Process(values := {}, assign_late)).train_steps(1, 4)
+    saved_values = dict(values)
+    process.train_steps(5, 8)
+    values.clear()
+    values.update(saved_values)
+    with pytest.raises(RestartRequiredError, match=r"model\.scale is 1\.0 in the job"):
+        process.check_and_train(5)
 
 
 def test_unchanged_product_is_no_derived_value():

@@ -102,8 +102,6 @@ class AttributeTrials:
         """Those that it has changed since, or assigned before the first step of a later loop."""
         self._counters: set[Attribute] = set()
         """Those that its last computation has changed."""
-        self._change_indexes: dict[Attribute, int] = {}
-        """The index of the step in which this process has last changed each attribute."""
         self._cached: set[Attribute] = set()
         """Those that may be a cache of the group's batch, which another group's need not equal."""
         self._warmup_recorder: AssignmentRecorder | None = None
@@ -217,11 +215,7 @@ class AttributeTrials:
 
     def plan_trials(self) -> bool:
         values = self._select_substitutes(self._decode_values(self._get_record_text()))
-        assert self._step is not None
-        # After a rollback, a process may still have the value that it assigned in this very step.
-        index = self._step.index
-        derived = self._derived | {a for a, each in self._change_indexes.items() if each == index}
-        values = {a: v for a, v in values.items() if a in self._counters or a not in derived}
+        values = {a: v for a, v in values.items() if a in self._counters or a not in self._derived}
         self._due, self._required = [values] if values else [], []
         self._may_split = self._has_partial_warmups
         return bool(values)
@@ -269,7 +263,6 @@ class AttributeTrials:
         self._is_between_loops, changes = False, self._model.find_changes()
         for attribute in changes:
             self._model.initial_values.pop(attribute, None)
-            self._change_indexes.pop(attribute, None)
         assigned = set() if self._required else self._take_assignments()
         self._derived = set() if is_inside_loop else self._derived | changes | assigned
 
@@ -342,7 +335,6 @@ class AttributeTrials:
             return self._record
         changes, index = self._model.find_changes(), self._step.index if self._step else 0
         self._cached |= self._select_cached(changes, index)
-        self._change_indexes.update(dict.fromkeys(changes, index))
         self._counters, self._computed_text = changes, self._get_record_text()
         # A trial would not repeat an assignment that a guard has skipped in this repetition.
         # An assignment in each repetition, such as `scale *= 1`, may keep the job's value.
