@@ -222,8 +222,14 @@ class IncidentTracker:
                 self._store_loss(previous, 0.0, is_ongoing=False)
         for incident_id, incident in list(self._history.incidents.items()):
             if incident.is_ongoing:
-                ended = IncidentEntry(incident_id, incident)
-                self._store_loss(ended, incident.seconds_lost, is_ongoing=False)
+                # A service with an outdated log opens an outage in which another one saved steps.
+                is_outdated = (
+                    incident.kind == "stall"
+                    and clock.mark is not None
+                    and incident.time.timestamp() < clock.mark.time - MAX_MARK_LAG_SECONDS
+                )
+                seconds = 0.0 if is_outdated else incident.seconds_lost
+                self._store_loss(IncidentEntry(incident_id, incident), seconds, is_ongoing=False)
         self.open_incidents, self._mark = [], mark
         self._store_clock(state, mark, training_seconds)
         self._open_incident(state, entry, "recovering")
