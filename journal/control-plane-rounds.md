@@ -89,3 +89,18 @@ acknowledgement once per rank, and sent all checksums to each rank's recomputati
 The simulator runs `ServiceAggregators` and `Uplink` unchanged, with their coroutines on its clock. The aggregator's process and the leader's end of a move are models.
 No seed found a bug. One case is slow: a restarted service does not know the leaders behind a paused aggregator, so it cannot recall them, and they reconnect after 2 s of silence.
 With 2,048 groups, that restart took 3.7 s and removed no group.
+
+## On an idle machine
+
+The runs above shared an overloaded host, and suggested a regression with 2,048 groups. Three alternating runs on 32 idle cores, before and after all these changes together, show none.
+
+| Figure | Before | After |
+|---|---|---|
+| 16 x 8,192, round p99, ms | 204, 188, 200 | 111, 121, 124 |
+| 16 x 8,192, group loss, s | 0.50, 0.48, 0.51 | 0.54, 0.57, 0.61 |
+| 2,048 x 8, round p99, ms | 82, 81, 102 | 72, 107, 80 |
+| 2,048 x 8, restart, s | 3.6, 2.4, 2.9 | 2.6, 2.8, 2.7 |
+| `storm-1000.toml`, one pair on 14 cores, s | 1.37 | 1.40 |
+| `peer_workload.py --cases step`, ms | 255, 257, 257 | 257, 260, 255 |
+
+The takeover of 2,048 x 64 took 6.0 and 7.7 s, where 3.4 s was once measured with launchers that started at 800 per second. It was not compared with the older code.
