@@ -230,3 +230,16 @@ def test_rollback_keeps_a_cache_whose_tensor_is_not_recorded():
     process.train_steps(3, 5, batch_index=2)
     values.update(saved_values)
     assert process.check_and_train(3, batch_index=2) == expected
+
+
+@mark_known_issue("the step's own warm-up has already made the assignment")
+def test_resume_at_a_step_that_assigns_after_its_forward_pass():
+    def assign_late(process, index, _):
+        process.model.width = int(4 * process.model.scale)  # The forward pass reads `scale`.
+        if index == 5:
+            process.model.scale = 0.5
+
+    (first := Process(values := {}, assign_late)).train_steps(1, 4)
+    with suppress(ProgramRefusedError):
+        actual = Process(dict(values), assign_late).check_and_train(5)
+        check_promise(actual == first.compute_step(5), actual)
