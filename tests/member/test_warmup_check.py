@@ -1,5 +1,6 @@
 """A new process is refused if its steps differ from a member's, unless noise explains that."""
 
+import json
 import threading
 import time
 from contextlib import suppress
@@ -240,6 +241,21 @@ def test_second_resume_tells_noise_from_a_generator_that_is_seeded_once(
         job.wait_for_event("compute", time.time(), is_warmup=False)
         job.wait_for_more_steps()
         job.kill(*members)
+
+
+def test_noisy_program_restarts_once_although_the_contributor_count_has_changed(start_job):
+    job = start_job(ScaledTrainer, source="noise", group_count=1)
+    job.wait_for_more_steps()
+    job.kill(member := job.get_all_members()[0])
+    job.start(member)
+    member.is_exit_expected = True
+    assert 0 not in job.wait_for_exit(member)
+    (path,) = member.data_directory.rglob("warmup-check.json")
+    record = json.loads(path.read_text())
+    record["first_repetition"]["inputs"]["contributor_count"] += 1  # As in a larger epoch.
+    path.write_text(json.dumps(record))
+    job.start(member)
+    job.wait_for_event("compute", time.time(), is_warmup=False)
 
 
 @pytest.mark.parametrize(("source", "group_count"), [("step", 1), ("group", 2)])

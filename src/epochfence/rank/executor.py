@@ -226,7 +226,7 @@ class RankExecutor:
         match effect:
             case ranks.Compute():
                 self.trainer.put_item(self._backend.prepare_computation)
-                self.trainer.put_item(effect)
+                self.trainer.put_item(self.warmup_check.align_repetition(effect))
             case work.ReduceGradient():
                 self._updates.start_reduce(effect)
             case ranks.StartScatter():

@@ -65,6 +65,8 @@ class WarmupCheckWorker:
         self._path, self._program_digest = settings.data_directory / FILE_NAME, ""
         self._record_lock, self._do_members_differ = threading.Lock(), False
         self.has_failed_trial = False
+        self._stored_inputs: ComputationInputs | None = None
+        """Those of the previous process's first repetition."""
         if self.is_enabled:
             self._program_digest = compute_program_digest(environment)
             record = read_record(self._path)
@@ -73,6 +75,8 @@ class WarmupCheckWorker:
                     raise ProgramRefusedError(f"{record.refusal} (recorded in {self._path})")
                 self._do_members_differ = record.do_members_differ
                 self.has_failed_trial = record.has_failed_trial
+                if record.first_repetition:
+                    self._stored_inputs = record.first_repetition.inputs
         self._tensor_names: list[str] | None = None
         """The tensors that are sampled. The first computation selects them."""
         self._current = (0, RawSample())
@@ -90,6 +94,17 @@ class WarmupCheckWorker:
         """An admission or a close ends the requests that have been started."""
         self._cancelled.set()
         self._cancelled = threading.Event()
+
+    def align_repetition(self, command: ranks.Compute) -> ranks.Compute:
+        """Repeat the previous process's contributor count, which its own restart may have changed.
+
+        With another count the two results are not comparable, and the process restarts again.
+        """
+        stored = self._stored_inputs
+        is_repetition = command.is_check and command.probed_group is None
+        if stored and stored.step == command.step and is_repetition:
+            return replace(command, contributor_count=stored.contributor_count)
+        return command
 
     # Sampling.
 
