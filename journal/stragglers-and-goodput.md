@@ -53,3 +53,5 @@ The logs of the preceding, stopped run had no such error: their sum was the wall
 The likely cause is an outage that `serve` opens from the outdated mark of its own log. It corrects that once it has copied a standby's log. A standby that takes over before then ends the
 copied incident with all its seconds, and the merge prefers the larger of two ended incidents. In the failed run a standby took over beside a restarted `serve` after four of the seven power cuts.
 Two trackers reproduce that order: an outage of 10 s counted as 79 s.
+A service that ends an inherited stall now counts it as zero if its own clock has a saved step over 3 s after that stall's start. One run with `--minutes 8` then showed 75.7% against 75.3%.
+It has fewer power cuts, and may not have had that order of events.
