@@ -2,12 +2,31 @@
 
 import ctypes
 import os
+import signal
+import subprocess
+import sys
+import time
 
 import pytest
 from jobs.job import PYTHON_PATH
 from jobs.trainer import Trainer
 
+from epochfence.rank.watchdog import SILENCE_SECONDS, Watchdog
+from epochfence.transport import handshake
+from epochfence.transport.sockets import create_listener
+
+DYING_MEMBER = """
+import os, signal, sys
+from epochfence.protocol.records import Address
+from epochfence.protocol.service_messages import KeepAlive
 from epochfence.rank.watchdog import Watchdog
+
+watchdog = Watchdog("")
+watchdog.wait_until_ready()
+with watchdog.exit_lock.hold_mutex():
+    watchdog.record_heartbeat(KeepAlive(0, 1, 7), Address("127.0.0.1", int(sys.argv[1])))
+    os.kill(os.getpid(), signal.SIGKILL)
+"""
 
 
 class SocketKeepingTrainer(Trainer):
@@ -33,6 +52,24 @@ def test_dead_member_is_removed_while_its_sockets_are_open(start_job, rank):
     job.wait_for_more_steps(20)  # Spans a heartbeat, which names the receiver to the watchdog.
     job.kill(node)
     assert f"lost rank {rank}" in job.wait_for_groups([0, 1]).group_details[2].detail
+
+
+def test_watchdog_outlives_its_member_until_it_has_reported_the_death():
+    """The receiver delays its handshake until the watchdog has seen the member's socket close."""
+    with create_listener("127.0.0.1", range(1), "") as listener:
+        listener.settimeout(60)
+        port = str(listener.getsockname()[1])
+        member = subprocess.run([sys.executable, "-c", DYING_MEMBER, port], timeout=120)
+        assert member.returncode == -signal.SIGKILL
+        received = []
+        while not any(b"ProcessExited" in each for each in received):  # A KeepAlive may be first.
+            with listener.accept()[0] as client, client.makefile("rb") as stream:
+                time.sleep(3 * SILENCE_SECONDS)
+                client.sendall(challenge := handshake.create_challenge())
+                response = stream.read(handshake.RESPONSE.size)
+                assert len(response) == handshake.RESPONSE.size, "the watchdog has exited"
+                client.sendall(handshake.answer_response("", challenge, response).verdict)
+                received.append(stream.read())
 
 
 def test_watchdog_starts_without_os_memfd_create(monkeypatch):

@@ -122,7 +122,8 @@ def _watch_member(pid: int, exit_lock: ExitLock) -> None:
             return
         is_first, watch = watch is None, msgspec.msgpack.decode(data, type=Watch)
         if is_first:  # The member holds the lock by now.
-            threading.Thread(target=report_exit, daemon=True).start()
+            # It is no daemon, since the member's death also ends this loop.
+            threading.Thread(target=report_exit).start()
         if connection is not None:
             connection.close()
             connection = None
