@@ -1,7 +1,7 @@
 """Runs an aggregator in a child process, which its member's GIL does not delay.
 
-The member sends the child its settings over a socket pair, and again when the parent's address
-changes. The child exits when that socket closes.
+The member sends the child its settings over a socket pair, and again when they
+change. The child exits when that socket closes.
 """
 
 import asyncio
@@ -44,6 +44,8 @@ class AggregatorSettings(Record, frozen=True):
     parent: Address | None = None
     job_id: str | None = None
     """It refuses the children of other jobs, as the parent's own handshake would."""
+    run_id: str | None = None
+    """The same applies to the children of other runs that have no job yet."""
 
 
 class AggregatorProcess:
@@ -55,10 +57,10 @@ class AggregatorProcess:
         self._socket: socket.socket | None = None
         self._restart_at, self._restart_seconds = 0.0, RESTART_SECONDS
 
-    def maintain_child(self, parent: Address | None, now: float) -> None:
+    def maintain_child(self, parent: Address | None, now: float, run_id: str | None = None) -> None:
         """Call this periodically. Without a `parent`, the child keeps its last one."""
-        is_changed = parent not in (None, self._settings.parent)
-        self._settings = replace(self._settings, parent=parent or self._settings.parent)
+        settings = replace(self._settings, parent=parent or self._settings.parent, run_id=run_id)
+        is_changed, self._settings = settings != self._settings, settings
         if self._process and self._process.poll() is not None:
             logger.warning("the aggregator has exited with %d", self._process.returncode)
             self.close()
@@ -111,6 +113,7 @@ async def _run_child(member: socket.socket) -> None:
     async with asyncio.TaskGroup() as tasks:
         serving = tasks.create_task(aggregator.run(listener))
         while settings:
+            credentials.run_id = settings.run_id
             if settings.parent:
                 aggregator.set_parent(settings.parent)
             settings = await receive_settings()

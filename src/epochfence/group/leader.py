@@ -263,7 +263,7 @@ class Leader:
             self._aggregated_groups = groups
             self._aggregator = AggregatorProcess(settings) if groups else None
         if self._aggregator:
-            self._aggregator.maintain_child(self.service_address, now)
+            self._aggregator.maintain_child(self.service_address, now, epoch.job.run_id)
 
     def leave_aggregator(self) -> None:
         """Handle a recall. The service repeats it if the silence continues."""
