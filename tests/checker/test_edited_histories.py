@@ -504,7 +504,7 @@ def test_valid_further_epoch_passes(history: History, tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize(
-    "line", ["garbage", '{"time": 1, "kind": "command", "body": {}}', '{"time": 1, "format": 5}']
+    "line", ["garbage", '{"time": 1, "kind": "command", "body": {}}', '{"time": 1, "format": 99}']
 )
 def test_invalid_line_is_an_error(history: History, tmp_path: Path, line: str) -> None:
     path = history.write_files(tmp_path) / f"{history.get_names(LEADER)[0]}.jsonl"

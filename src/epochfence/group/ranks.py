@@ -52,6 +52,8 @@ class RankTable:
         self._group = group
         self._group_size = group_size
         self._ranks: dict[int, _Rank] = {}
+        self._start_id = ""
+        """That of rank 0. Ranks of another start have other `torch.distributed` peers."""
         self.activity = RankActivity(group_size, self._ranks.keys())
         self._gradient_layouts = [""] * group_size
         self._leaving: _Rank | None = None
@@ -166,6 +168,12 @@ class RankTable:
             return Refusal(
                 f"the data directory of {name} is of job {join.description.job_id}, not {job_id}"
             )
+        if join.rank and join.start_id != self._start_id:
+            return Refusal(
+                f"duplicate process: {name} has start_id={join.start_id!r}, but the group's rank 0 "
+                f"has {self._start_id!r}; the ranks of a group must start and restart together",
+                is_retryable=True,
+            )
         current, heard_at = self._ranks.get(join.rank), self.activity.heard_at[join.rank]
         if (
             current is not None
@@ -182,6 +190,8 @@ class RankTable:
         entry.has_finished = description.has_finished
         self.remove_rank(join.rank)
         self._ranks[join.rank] = entry
+        if join.rank == 0:
+            self._start_id = join.start_id
         self._gradient_layouts[join.rank] = description.gradient_layout
         self.activity.reset_rank(join.rank, now)
         if description.job_id:

@@ -254,6 +254,7 @@ class ServiceSession:
             ),
             was_member=self.was_member,
             failure_domains=domains if any(domains) else (),
+            machine_ids=tuple(join.machine_id for join in joins),
             last_commit_age=commit and (commit[0], self._now - commit[1]),
             stored_group=max(
                 (join.stored_group for join in joins if join.stored_group is not None), default=None

@@ -53,6 +53,7 @@ class SettingKeywords(TypedDict, total=False):
     gradient_compression: str | None
     warmup_check: bool | None
     aggregator_fan_out: int | None
+    start_id: str | None
 
 
 def parse_port_range(text: str) -> range:
@@ -171,6 +172,7 @@ def load_settings(**keywords: Unpack[SettingKeywords]) -> MemberSettings:
         # A launcher does not know which of the interfaces rank 0 uses.
         leader_port=None if interface_address else read_setting("leader_port", _parse_index),
         leader_host=read_setting("leader_host", str),
+        start_id=read_setting("start_id", str) or "",
         warmup_check=read_setting("warmup_check", _parse_boolean) is not False,
         gradient_compression=read_setting("gradient_compression", _parse_compression),
     )

@@ -13,7 +13,7 @@ from epochfence.protocol.steps import SavedStep
 from epochfence.transport.handshake import PROTOCOL_VERSION
 
 logger = logging.getLogger(__name__)
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 EventKind = Literal["log", "sent", "received", "command", "reply", "saved", "counters"]
 """A log record of the service; a leader's traffic with the service; a rank's traffic with its
 leader; a SavedStep; the stale peer messages that a rank has rejected."""

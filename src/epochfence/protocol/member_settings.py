@@ -79,6 +79,8 @@ class MemberSettings:
     """The launchers of a large job reserve this port for rank 0, so no rank must ask for it."""
     leader_host: str | None = None
     """It is None if the whole group is on this machine."""
+    start_id: str = ""
+    """The ranks that started together share it. It is empty if each rank restarts by itself."""
 
     @property
     def aggregated_ranks(self) -> range:

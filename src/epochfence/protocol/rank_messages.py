@@ -14,6 +14,7 @@ from epochfence.protocol.records import (
     Fork,
     HealProgress,
     InheritedSlices,
+    MachineId,
     Message,
     Record,
     Schedule,
@@ -351,6 +352,9 @@ class Join(Message, frozen=True):
     has_left_stage: bool = False
     """Its program had already opened a later stage before its restart."""
     failure_domain: str = ""
+    start_id: str = ""
+    """This is `MemberSettings.start_id`."""
+    machine_id: MachineId = ("", "")
 
 
 class RankHeartbeat(Message, frozen=True):

@@ -16,6 +16,8 @@ BatchLists = dict[int, tuple[int, ...]]
 """The ascending batch indexes of each contributor to one step."""
 BatchCounts = tuple[tuple[int, int], ...]
 """The first step and the batches per step of each part of a ramp."""
+MachineId = tuple[str, str]
+"""It identifies the running kernel, and then the network namespace among all kernels."""
 SettingValue = bool | int | float | str | None
 LAST_CHECKPOINT_TIMEOUT_SECONDS = 1800.0
 """How long a leaving group waits for a checkpoint whose writes neither end nor fail."""

@@ -19,6 +19,7 @@ from epochfence.protocol.records import (
     EpochRecord,
     HardState,
     HealProgress,
+    MachineId,
     Message,
     ProgressRecord,
     RestorePoints,
@@ -138,6 +139,8 @@ class Report(Message, frozen=True):
     """This is `Join.stages` of the rank that is in the earliest stage."""
     failure_domains: tuple[str, ...] = ()
     """These are by rank, unless no rank has declared one."""
+    machine_ids: tuple[MachineId, ...] = ()
+    """These are by rank."""
 
 
 class Vote(Message, frozen=True):

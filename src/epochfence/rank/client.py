@@ -46,6 +46,7 @@ from epochfence.protocol.service_messages import (
     Stop,
 )
 from epochfence.storage.group_directories import find_stored_sibling
+from epochfence.system.machine_id import read_machine_id
 from epochfence.system.run_file import read_run
 from epochfence.transport.connection import Connection
 from epochfence.transport.credentials import Credentials
@@ -288,6 +289,8 @@ class MemberClient:
             closed_replica_count=self._closed_replica_count,
             stages=self._stages,
             has_left_stage=self._has_left_stage,
+            start_id=settings.start_id,
+            machine_id=read_machine_id(),
         )
 
     async def _accept_client(self, client: socket.socket, channel: int) -> None:

@@ -41,7 +41,7 @@ if TYPE_CHECKING:
     from epochfence.transport.noise import HandshakeState
 
 MAGIC = b"EPOCHFNC"
-PROTOCOL_VERSION = 6
+PROTOCOL_VERSION = 7
 HANDSHAKE_TIMEOUT_SECONDS = 5.0
 PREAMBLE = struct.Struct("<8sH")
 CHALLENGE = struct.Struct("<8sH16s")

@@ -4,6 +4,7 @@ import math
 
 from epochfence.protocol.records import NO_STEP, STRIPE_COPY_COUNT
 from epochfence.protocol.status import LeaveCause
+from epochfence.quorum.epochs.domains import list_machines
 from epochfence.quorum.epochs.membership import (
     get_ready_learners,
     is_admissible,
@@ -132,9 +133,8 @@ def _plan_learner_hold(state: JobState, group: Group, members: list[Group]) -> f
     return max(min_seconds, factor * (MIN_HOLD_SECONDS + 2 * seconds))
 
 
-def _has_chunk_on_one_host(state: JobState, holders: tuple[int, ...]) -> bool:
-    sessions = (state.groups[group].session for group in holders)
-    hosts = [session.addresses[0].host for session in sessions if session.addresses]
+def _has_chunk_on_one_host(machines: dict[int, list[str]], holders: tuple[int, ...]) -> bool:
+    hosts = [machines[group][0] for group in holders if machines[group]]
     cycle = hosts + hosts[: STRIPE_COPY_COUNT - 1]
     return any(len(set(cycle[i : i + STRIPE_COPY_COUNT])) == 1 for i in range(len(hosts)))
 
@@ -148,11 +148,11 @@ def _needs_other_holders(state: JobState, members: list[Group]) -> bool:
     is_growing = len(current) < min(len(holders), STRIPE_COPY_COUNT)
     if is_growing or not set(holders).issuperset(current):
         return True
-    return (
-        len(holders) > len(current)
-        and _has_chunk_on_one_host(state, current)
-        and not _has_chunk_on_one_host(state, holders)
-    )
+    if len(holders) <= len(current):
+        return False
+    machines = list_machines([state.groups[group] for group in holders])
+    is_exposed = _has_chunk_on_one_host(machines, current)
+    return is_exposed and not _has_chunk_on_one_host(machines, holders)
 
 
 def plan_hold(state: JobState) -> Hold | None:

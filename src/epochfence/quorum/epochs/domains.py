@@ -9,25 +9,39 @@ from epochfence.protocol.records import order_holders
 from epochfence.quorum.state import Group, JobState
 
 
-def _list_paths(group: Group) -> list[str]:
-    """Return each rank's domain, followed by its host."""
-    domains, addresses = group.session.failure_domains, group.session.addresses
-    return [f"{domains[r] if domains else ''}/{a.host}" for r, a in enumerate(addresses)] or [""]
+def list_machines(groups: list[Group]) -> dict[int, list[str]]:
+    """Return each group's machines by rank.
+
+    A machine is a kernel, since it can have several addresses and containers. Virtual machines
+    that were cloned from one snapshot have equal kernel ids. If all ids are equal, the network
+    namespaces therefore tell machines apart, or else the addresses.
+    """
+    for level in range(2):
+        names = {g.id: [each[level] for each in g.session.machine_ids] for g in groups}
+        if len(set().union(*names.values())) > 1:
+            return names
+    return {group.id: [address.host for address in group.session.addresses] for group in groups}
+
+
+def _list_paths(groups: list[Group]) -> dict[int, list[str]]:
+    """Return by group each rank's domain, followed by its machine."""
+    paths, machines = {}, list_machines(groups)
+    for group in groups:
+        domains, names = group.session.failure_domains, enumerate(machines[group.id])
+        paths[group.id] = [f"{domains[r] if domains else ''}/{name}" for r, name in names] or [""]
+    return paths
 
 
 def select_data_count(state: JobState, holders: tuple[int, ...]) -> int:
-    return choose_data_count(holders, {g: _list_paths(state.groups[g]) for g in holders})
+    return choose_data_count(holders, _list_paths([state.groups[group] for group in holders]))
 
 
 def order_stripes(groups: list[Group]) -> tuple[int, ...]:
     """Return an order in which the copies of a chunk are in different domains and machines."""
-    sessions = {group.id: group.session for group in groups}
-    if not any(session.failure_domains for session in sessions.values()):
-        hosts = {
-            g: session.addresses[0].host for g, session in sessions.items() if session.addresses
-        }
-        return order_holders(sessions, hosts)
-    return order_by_domain({group.id: _list_paths(group) for group in groups})
+    if any(group.session.failure_domains for group in groups):
+        return order_by_domain(_list_paths(groups))
+    machines = list_machines(groups)
+    return order_holders(machines, {group: names[0] for group, names in machines.items() if names})
 
 
 def record_domains(groups: Iterable[Group]) -> dict[str, tuple[int, ...]]:

@@ -7,7 +7,7 @@ from enum import Enum, auto
 
 from msgspec.structs import replace
 
-from epochfence.protocol.records import NO_STEP, Address, CommitRecord, EpochRecord
+from epochfence.protocol.records import NO_STEP, Address, CommitRecord, EpochRecord, MachineId
 from epochfence.protocol.service_messages import Acknowledge, Heartbeat, Hello, Position, Report
 from epochfence.protocol.status import RemovalCause
 from epochfence.quorum.state.departure import Departure, DepartureEvent
@@ -38,6 +38,7 @@ class Session:
         self.report: Report | None = None
         self.addresses: tuple[Address, ...] = ()
         self.failure_domains: tuple[str, ...] = ()
+        self.machine_ids: tuple[MachineId, ...] = ()
         self.heartbeat = Heartbeat()
         self.heartbeat_at = self.heard_at = self.reported_at = -math.inf
         self.longest_busy_seconds = 0.0
@@ -70,6 +71,7 @@ class Session:
         self.report, self.addresses, self.final_step = report, report.addresses, report.final_step
         is_valid = len(report.failure_domains) == len(report.addresses)
         self.failure_domains = report.failure_domains if is_valid else ()
+        self.machine_ids = report.machine_ids[: len(report.addresses)]
         self.reported_at = now
         self.record_liveness(now)
 

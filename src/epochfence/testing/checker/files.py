@@ -10,7 +10,7 @@ import msgspec
 from epochfence.errors import ConfigurationError
 from epochfence.testing.checker.messages import Json
 
-SUPPORTED_FORMATS = (1, 2, 3, 4)
+SUPPORTED_FORMATS = (1, 2, 3, 4, 5)
 CLOCK_JUMP_SECONDS = 0.1
 CHAOS_FILE_NAME = "chaos.jsonl"
 MEMBER_NAME = re.compile(r"group-(\d+)-rank-(\d+)-[0-9a-f]+")

@@ -113,6 +113,8 @@ class Job:
         self.members_by_address: dict[Address, MemberProcess] = {}
         self.stripe_servers: dict[Address, StripeServer] = {}
         self.launcher_ids: dict[int, str] = {}
+        self.start_ids: dict[int, str] = {}
+        """By group, that of its next processes. Without one, its ranks restart one by one."""
         self.services: list[ServiceProcess | None] = [None] * random.choice((1, 2, 3))
         self.service_disks: list[list[LogRecord]] = [[] for _ in self.services]
         self.lists_standbys = random.random() < 0.5

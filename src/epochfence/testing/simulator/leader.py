@@ -18,6 +18,7 @@ from epochfence.protocol.rank_messages import Join, RankCommand, RankReply
 from epochfence.protocol.records import HardState, ProgressRecord
 from epochfence.protocol.service_messages import Acknowledge, FromService, Refusal
 from epochfence.testing.simulator.aggregator import SimulatedAggregator
+from epochfence.testing.simulator.invariants import require
 from epochfence.testing.simulator.service_aggregator import (
     FAN_OUT,
     ServiceAggregatorProcess,
@@ -133,6 +134,7 @@ class LeaderShell:
             if self.machine.handle_join(join, self._world.now):
                 endpoint.close()
                 return
+            require(join.start_id == self._member.start_id, "P3", "a group has ranks of two starts")
             if replaced := self._ranks.get(join.rank):
                 replaced.close()
             self._ranks[join.rank] = endpoint

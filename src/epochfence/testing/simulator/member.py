@@ -41,7 +41,7 @@ class MemberProcess(Process):
         self.address = Address(f"group-{group}", len(job.members_by_address))
         super().__init__(job.world, f"group-{group}", f"g{group}r{rank}")
         self.job, self.group, self.rank = job, group, rank
-        self.disk = job.disks[group][rank]
+        self.disk, self.start_id = job.disks[group][rank], job.start_ids.get(group, "")
         self.is_machine_off = self.is_hung = self.has_exited_cleanly = self.is_refused = False
         self.has_corrupt_optimizer = self.has_corrupt_update = False
         self.has_non_finite_gradient = self._has_computed = self._has_layout = False
@@ -108,7 +108,13 @@ class MemberProcess(Process):
             applied_step=self.machine.applied_step,
         )
         identity = (self.group, self.rank, job.group_size, self.process_id)
-        return ranks.Join(*identity, self.address, description, stages=self._program.stages)
+        return ranks.Join(
+            *identity,
+            self.address,
+            description,
+            stages=self._program.stages,
+            start_id=self.start_id,
+        )
 
     def send_reply(self, reply: ranks.RankReply) -> None:
         if isinstance(reply, messages.Leave):
