@@ -69,6 +69,7 @@ class EnterEpoch(Message, frozen=True):
     sites: tuple[tuple[int, ...], ...] = ()
     """The all-reduce first sums within each of these sets of groups."""
     inherited_slices: InheritedSlices | None = None
+    generation: int = 0
 
 
 class Compute(Message, frozen=True):
@@ -203,6 +204,8 @@ class Heal(Message, frozen=True):
     has_stage_ended: bool = False
     """The job has left the stage of this Replica, whatever its `final_step`."""
     upload: UploadLocation | None = None
+    recorded_id: tuple[int, int] = (0, 0)
+    """That of the OpenTransfer."""
     replay_round_id: int = 0
     """If it is not 0, a rank replays each update only after ReplayRequested and GrantReplay."""
 

@@ -215,6 +215,15 @@ class StepValue(Record, frozen=True):
         return Snapshot(self.step, self.checksums)
 
 
+class SettingsChange(Record, frozen=True):
+    """Replaces `JobRecord.settings` of epoch `epoch`, since a run without steps starts no epoch."""
+
+    epoch: int
+    version: int
+    """Counts the changes in that epoch."""
+    values: tuple[tuple[str, SettingValue], ...]
+
+
 class CommitRecord(Message, frozen=True):
     """A saved step. `checkpoint` is the newest checkpoint that is complete on the disks."""
 
@@ -234,6 +243,7 @@ class CommitRecord(Message, frozen=True):
     """The step on which the programs' previous Replicas ended. A rollback does not lower it."""
     stages: tuple[str, ...] = ()
     """The job has entered these stages in this order, and all but the last one have ended."""
+    settings_change: SettingsChange | None = None
 
 
 class Acknowledgement(Record, frozen=True):
@@ -486,13 +496,17 @@ class TransferRecord(Message, frozen=True):
 
 
 class Conflict(Record, frozen=True):
-    """The saved steps that the newest epoch of `generation` lacks."""
+    """The groups on both sides of a fork. An entry lasts until that group's next report."""
 
     generation: int
     group_steps: dict[int, int]
-    """The last such step of each group that has one."""
+    """By group, its last saved step that the newest epoch of `generation` lacks."""
     has_diverged_log: bool
     job_id: str = ""
+    epoch_order: tuple[int, Term, int] | None = None
+    """The `order` of that epoch. None in the records of 0.6.0."""
+    epoch_group_steps: dict[int, int] = msgspec.field(default_factory=dict)
+    """The last saved step of each group that has reported that epoch."""
 
 
 class TermRecord(Message, frozen=True):
@@ -534,6 +548,8 @@ class HardState(Message, frozen=True, tag="MembershipMemory"):
     member_epoch: int = 0
     """The newest epoch that the group has entered."""
     restore_points: RestorePoints = RestorePoints()
+    conflict: Conflict | None = None
+    """That of the last ConfirmReport. It outlasts the loss of the service's log."""
 
     def has_participated_in(self, job: JobRecord, group: int) -> bool:
         """Return False also for a disk from before the index `group` was last added or replaced."""

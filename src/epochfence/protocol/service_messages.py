@@ -14,6 +14,7 @@ from epochfence.protocol.records import (
     Address,
     Checksums,
     CommitRecord,
+    Conflict,
     Directory,
     EpochEnd,
     EpochRecord,
@@ -121,7 +122,7 @@ class Report(Message, frozen=True):
     learner_checksums: Checksums = ()
     """The state of a learner that has all its ranks."""
     stored_group: int | None = None
-    """The highest group in the launcher's options, or with a job beside an empty directory."""
+    """The highest group with a job beside an empty directory of this group."""
     highest_group: int | None = None
     """The highest group index in its launcher's options."""
     last_commit_age: tuple[int, float] | None = None
@@ -133,6 +134,8 @@ class Report(Message, frozen=True):
     """The saved step on which its iteration has ended."""
     has_copied_disk: bool = False
     """The leader's files were copied or restored since the group's last acknowledgement."""
+    has_copied_files: bool = False
+    """`has_copied_disk` rests on more than a change time, which `chown -R` changes too."""
     may_be_sealed: bool = False
     """The leader has answered a ConfirmReport with `precedes_seal` in its newest epoch."""
     stages: tuple[str, ...] = ()
@@ -415,6 +418,8 @@ class ConfirmReport(Message, frozen=True):
     round_number: int
     precedes_seal: bool = False
     """The request is that of a stopped job's service, which then seals the witness."""
+    conflict: Conflict | None = None
+    """The group syncs it as `HardState.conflict` before it answers."""
 
 
 class Redirect(Message, frozen=True):
@@ -529,6 +534,8 @@ class OpenTransfer(Message, frozen=True):
     """These disks are sources too, since too few members hold the state."""
     upload: UploadLocation | None = None
     """It has the snapshot, which the sources may lack."""
+    recorded_id: tuple[int, int] = (0, 0)
+    """The `generation` and `id_number` of the last started epoch. No disk has a later id yet."""
 
 
 class EndStage(Message, frozen=True):
