@@ -646,6 +646,8 @@ class Drain(Message, frozen=True):
     force: bool = False
     launcher_id: str | None = None
     """If set, the command is refused unless this launcher started the group's rank 0."""
+    aborts_step: bool = False
+    """The group leaves on the last saved step, without waiting for the next step boundary."""
 
 
 class PendingDrain(Message, frozen=True):

@@ -1,5 +1,7 @@
 """The job's status, as `epochfence status --json` and the dashboard show it."""
 
+import hashlib
+from collections.abc import Iterable
 from enum import Enum
 from typing import Literal
 
@@ -109,6 +111,26 @@ class UploadStatus(Record, frozen=True):
     """The job has stopped on that upload, so it resumes from it if its disks are lost."""
 
 
+class LastStepStatus(Record, frozen=True):
+    """What is stored of the last saved step, once the job's groups have stopped on it."""
+
+    step: int
+    digest: str
+    """The result of `digest_checksums` for the state after that step."""
+    is_pending: bool = False
+    """Groups are writing its checkpoint, its upload or its seal."""
+    has_written_stripe: bool = False
+    """At least one group has completed its part of that checkpoint."""
+    lacks_checkpoint: bool = False
+    store_error: str = ""
+    """The job's store lacks the step or its seal. It is a whole message, with the remedy."""
+
+
+def digest_checksums(checksums: Iterable[str]) -> str:
+    """Return one short value for the checksums of all ranks, of which there may be thousands."""
+    return hashlib.blake2b(",".join(checksums).encode(), digest_size=16).hexdigest()
+
+
 class Status(Message, frozen=True, omit_defaults=False):
     job_id: str | None
     term: int
@@ -182,6 +204,8 @@ class Status(Message, frozen=True, omit_defaults=False):
     """The first run that had not ended before this term. None until a saved step is known."""
     upload: UploadStatus | None = None
     """It is None without --checkpoint-url."""
+    last_step: LastStepStatus | None = None
+    """It is None during a recovery, and while groups that have not left hold that step."""
     refusals: tuple[RefusalStatus, ...] = ()
     incidents: IncidentSummary = field(default_factory=IncidentSummary)
     machines: tuple[MachineStatus, ...] = ()
@@ -227,7 +251,7 @@ class LauncherStatus(Message, frozen=True, rename={
     "has_run_ended": "o", "run_number": "r", "first_run_number": "i", "drained_groups": "c",
     "exporting_group": "x", "group_limit": "l", "waiting_group_limit": "w", "peers": "p",
     "is_resuming": "u", "is_uploading": "up", "upload_error": "ue", "launcher_count": "lc",
-    "sealed_url": "us",
+    "sealed_url": "us", "last_step": "ls", "has_store": "hs",
     "earlier_group_counts": "h", "aggregator": "v",
 }):  # fmt: skip
     """The part of a Status that concerns one launcher. Thousands get it, so its keys are short."""
@@ -262,6 +286,8 @@ class LauncherStatus(Message, frozen=True, rename={
     """The last saved step is not uploaded for this reason."""
     sealed_url: str | None = None
     """The job has stopped on the last saved step, which this store has."""
+    has_store: bool = False
+    last_step: LastStepStatus | None = None
     earlier_group_counts: tuple[int, ...] = ()
     aggregator: Address | None = None
     """The launcher opens its next lasting connections to the service through this aggregator."""
