@@ -307,6 +307,8 @@ class Schedule(Record, frozen=True):
     is_reproducible: bool = False
     """No batch leaves its step, and no sum depends on the lists."""
     audit_interval: int = 0
+    admission_audits: dict[int, int] = msgspec.field(default_factory=dict)
+    """By admitted group, the step of its first contribution, which is audited, or else NO_STEP."""
     stream_count: int = 0
     """Unless it is 0, `protocol.stream_affinity` orders the batches of each step of the pool."""
 
@@ -395,6 +397,16 @@ class EpochEnd(Record, frozen=True, array_like=True):
     step: int
 
 
+class AuditFailure(Record, frozen=True):
+    """The verdict on a group that has computed a wrong gradient."""
+
+    identity: str
+    """The digest of its launcher and hosts. No epoch admits the group while it has those."""
+    ranks: tuple[int, ...]
+    """The ranks whose gradients were wrong."""
+    reason: str
+
+
 class EpochRecord(Message, frozen=True):
     job: JobRecord
     number: int
@@ -421,6 +433,8 @@ class EpochRecord(Message, frozen=True):
     inherited_slices: InheritedSlices | None = None
     data_count: int = 1
     """This many chunks of a large update share two parities. With 1, those are copies."""
+    audit_failures: dict[int, AuditFailure] = msgspec.field(default_factory=dict)
+    """By group, the verdicts that keep groups out of this epoch."""
 
     @property
     def order(self) -> tuple[int, Term, int]:

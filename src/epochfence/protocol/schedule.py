@@ -200,8 +200,11 @@ def count_contributors(schedule: Schedule, step: int) -> int:
 
 def is_step_audited(schedule: Schedule, step: int) -> bool:
     """Step 1 is audited too, so that a nondeterministic program stalls before it has trained."""
-    is_due = schedule.audit_interval and (step == 1 or step % schedule.audit_interval == 0)
-    return bool(is_due) and count_contributors(schedule, step) > 1
+    if not schedule.audit_interval:
+        return False
+    is_periodic = step == 1 or step % schedule.audit_interval == 0
+    is_due = is_periodic or step in schedule.admission_audits.values()
+    return is_due and count_contributors(schedule, step) > 1
 
 
 def count_batches(schedule: Schedule, step: int) -> int:

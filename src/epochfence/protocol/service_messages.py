@@ -728,6 +728,8 @@ class CommandResult(Message, frozen=True):
     risk: str | None = None
     """What a forced Recover may abandon, or None if there is nothing to force."""
     is_retryable: bool = False
+    is_copy_pending: bool = False
+    """The job may need the disk of a drain or cordon until the status shows enough copies."""
 
 
 class SnapshotGrant(Message, frozen=True):

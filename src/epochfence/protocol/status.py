@@ -94,6 +94,8 @@ class CheckpointStatus(Record, frozen=True):
     batch_position: str
     is_incomplete: bool = False
     """Its last repair found no source for a chunk."""
+    copy_count: int = 0
+    """The verified copies that the epoch's holders have of its least replicated chunk."""
 
 
 class UploadStatus(Record, frozen=True):
@@ -174,6 +176,10 @@ class Status(Message, frozen=True, omit_defaults=False):
     """The group whose launcher writes the periodic exports."""
     retained_checkpoints: tuple[CheckpointStatus, ...] = ()
     """The possible targets of a rollback, oldest first."""
+    holder_count: int = 0
+    """The number of groups that store the epoch's stripes."""
+    copy_count: int = 0
+    """The verified copies that those groups have of every chunk that the saved step needs."""
     retention_candidate_step: int | None = None
     """That of the latest checkpoint, if it is to be retained once it is complete."""
     parent_job_id: str | None = None
