@@ -167,8 +167,25 @@ def test_stopping_a_duplicate_launcher_does_not_drain_the_running_group(workspac
     assert wait_for_steps(quorum, 0).epoch == before.epoch
 
 
-@pytest.mark.parametrize("scope", ["group", "rank"])
-@pytest.mark.parametrize("group_size", [1, 2])
+def test_rank_of_a_duplicate_neither_joins_nor_drains_the_other_launchers_group(workspace):
+    service, quorum = workspace.start_service(1)
+    arguments = ("run", f"--quorum={quorum}", "--group-size=2", "--drain-timeout=2")
+    duplicate = workspace.start_command(
+        *arguments, "--data-dir=duplicate", *create_program_command(blocked_rank=0)
+    )
+    workspace.wait_for_event("started", rank=0)
+    owner = workspace.start_command(
+        *arguments, "--data-dir=owner", *create_program_command(blocked_rank=1)
+    )
+    service.wait_for_matches("rank 1 of group 0 has start_id=")
+    duplicate.process.send_signal(signal.SIGINT)
+    assert duplicate.wait_for_exit() == 130
+    assert "was drained" not in service.stderr
+    assert len(pids := owner.get_child_pids()) == 2 and all(map(is_alive, pids))
+    assert not fetch_status(parse_addresses(quorum)).saved_step
+
+
+@pytest.mark.parametrize(("group_size", "scope"), [(1, "group"), (1, "rank"), (2, "rank")])
 def test_duplicate_that_started_first_does_not_drain_the_other_launchers_group(
     workspace, group_size, scope
 ):

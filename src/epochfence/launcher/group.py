@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 import os
+import secrets
 import signal
 import time
 from collections.abc import Mapping
@@ -112,6 +113,7 @@ class GroupSupervisor:
         self._record_digests = create_memory_file(RECORD_DIGESTS_FILE_NAME) if 0 in ranks else None
         self._raising_rank: int | None = None
         self._leader_port: int | None = None
+        self._start_id = ""
         self._is_stopping = self._has_missed_end = False
         self._program_files = {rank: ProgramFile() for rank in ranks}
         self._has_successful_rank = False
@@ -494,6 +496,7 @@ class GroupSupervisor:
         async with AsyncExitStack() as stack:
             try:
                 master = await self._agree_on_master(stack)
+                self._start_id = self._create_start_id()
                 for rank in self._assignment.ranks:
                     self._processes[rank] = await self._start_rank(rank, master, stack)
                 pids = ", ".join(f"rank {r} (pid {p.pid})" for r, p in self._processes.items())
@@ -544,6 +547,13 @@ class GroupSupervisor:
         self._leader_port = start.leader_port
         return start.master
 
+    def _create_start_id(self) -> str:
+        if self._settings.restart_scope is RestartScope.RANK:
+            return ""
+        # Launchers that share a round have its id, but may have different restart counts.
+        suffix = "" if self.rendezvous else f"-{secrets.token_hex(4)}"
+        return self.launcher_id + suffix
+
     def _vote_in_background(self) -> AbstractAsyncContextManager[None]:
         if self._record_digests is None:
             return nullcontext()
@@ -559,6 +569,7 @@ class GroupSupervisor:
             settings, self._assignment, rank, master, self.failures.total_count, self.launcher_id
         )
         variables["EPOCHFENCE_QUORUM"] = ",".join(map(str, self._watcher.quorum))
+        variables["EPOCHFENCE_START_ID"] = self._start_id
         variables["EPOCHFENCE_LEADER_PORT"] = str(self._leader_port or "")
         variables["EPOCHFENCE_LEADER_HOST"] = master.host if master and self.rendezvous else ""
         is_whole_job = not (settings.quorum or settings.groups)
@@ -706,5 +717,6 @@ class GroupSupervisor:
         if not self._has_leader:
             self._signal_ranks(signal.SIGTERM)
         elif 0 in self._processes:
-            # A duplicate's higher rank may have joined the other rank 0, and would drain it.
+            # With `--restart-scope rank`, a higher rank may have joined the other rank 0, and
+            # would drain it.
             self._processes[0].send_signal(signal.SIGTERM)
