@@ -59,6 +59,8 @@ spec:
             - --groups=4
             - --listen=0.0.0.0:29510
             - --http=0.0.0.0:29511
+            # Use --http-cert instead if others can read the cluster network's traffic.
+            - --http-cleartext
             - --checkpoint-url=s3://BUCKET/JOB
             - --run-id=RUN_ID
             - --data-dir=/data

@@ -84,7 +84,7 @@ class MonitoredJob:
         command = [
             *EPOCHFENCE, "serve", "--listen", self.quorum, "--groups", str(group_count),
             "--data-dir", self.directory / "service", "--http", f"{http_host}:{self.http_port}",
-            *options,
+            "--http-cleartext", *options,
         ]  # fmt: skip
         process = self.start_process("service", command)
         wait_until(lambda: send_request(f"{self.url}/healthz")[0] == 200)

@@ -105,6 +105,7 @@ def test_dashboard_serves_https(job, role):
     ("options", "expected_text"),
     [
         ("--http-cert=cert.pem", "--http-cert needs --http"),
+        ("--http=0.0.0.0:0", "credential in cleartext; pass --http-cert, or --http-cleartext"),
         ("--http=127.0.0.1:0 --http-key=key.pem", "--http-key needs --http-cert"),
         ("--http=127.0.0.1:0 --http-cert=absent.pem", "--http-cert=absent.pem"),
         ("--http=127.0.0.1:0 --http-cert=cert.pem", "private key from the same file"),

@@ -3,11 +3,9 @@
 from contextlib import suppress
 
 from jobs.known_issues import check_promise, mark_known_issue
-from monitoring.monitored_job import send_request
 from scenarios.test_known_omissions import get_status, start_scenario
 
 from epochfence import ConfigurationError
-from epochfence.monitoring.access import derive_read_only_credential
 from epochfence.quorum.effects import IncidentEvent
 from epochfence.quorum.incidents.history import IncidentHistory
 from epochfence.quorum.incidents.refusals import RefusalTable
@@ -96,11 +94,3 @@ def test_killed_group_is_not_shown_as_finished():
 def test_guessable_token_is_refused():
     with suppress(ConfigurationError):
         check_promise(not load_token("a" * 20))
-
-
-@mark_known_issue("HTTPS needs --http-cert")
-def test_public_dashboard_accepts_no_credential_in_cleartext(job):
-    job.environment["EPOCHFENCE_TOKEN"] = token = "the-token-of-this-test"
-    job.start_service(2, http_host="0.0.0.0")
-    headers = {"Authorization": f"Bearer {derive_read_only_credential(token)}"}
-    check_promise(send_request(f"{job.url}/api/status", headers)[0] != 200)

@@ -50,6 +50,10 @@ HttpOption = Annotated[
 HttpCertificateOption = Annotated[
     Path | None, typer.Option("--http-cert", help="Serve HTTPS with this PEM certificate chain.")
 ]
+HttpCleartextOption = Annotated[
+    bool,
+    typer.Option("--http-cleartext", help="Allow plain HTTP on an address other than loopback."),
+]
 HttpKeyOption = Annotated[
     Path | None,
     typer.Option("--http-key", help="The certificate's private key. Default: in --http-cert."),

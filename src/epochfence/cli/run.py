@@ -222,6 +222,7 @@ def run_members(
     http: options.HttpOption = None,
     certificate_file: options.HttpCertificateOption = None,
     key_file: options.HttpKeyOption = None,
+    allows_cleartext: options.HttpCleartextOption = False,
     *,
     job_options: JobOptions,
 ) -> None:
@@ -315,10 +316,11 @@ def run_members(
     service = None
     if has_service and position.index == 0:
         listen_address = parse_address(listen or "127.0.0.1:0")
-        load_tls_context(certificate_file, key_file, has_http=http is not None)
+        http_address = None if http is None else parse_address(http)
+        load_tls_context(certificate_file, key_file, http_address, allows_cleartext)
         service_options += [f"--http-cert={certificate_file}"] if certificate_file else []
         service_options += [f"--http-key={key_file}"] if key_file else []
-        http_address = None if http is None else parse_address(http)
+        service_options += ["--http-cleartext"] if allows_cleartext else []
         root = service_root = data_directory
         if root is None or service_root is None:
             if addresses and position.count != 1:  # The other launchers know only this name.

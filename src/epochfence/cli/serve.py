@@ -73,6 +73,7 @@ def run_service(
     http: options.HttpOption = None,
     certificate_file: options.HttpCertificateOption = None,
     key_file: options.HttpKeyOption = None,
+    allows_cleartext: options.HttpCleartextOption = False,
     history_directory: options.HistoryDirectoryOption = None,
     token_file: options.TokenFileOption = None,
     log_format: options.LogFormatOption = options.LogFormat.TEXT,
@@ -98,7 +99,7 @@ def run_service(
         _create_standby_settings(address, quorum, advertise_host, token) if is_standby else None
     )
     http_address = None if http is None else parse_address(http)
-    tls_context = load_tls_context(certificate_file, key_file, has_http=http is not None)
+    tls_context = load_tls_context(certificate_file, key_file, http_address, allows_cleartext)
     configure_logging(log_format.value)
     if is_standby:  # Without --run-id, it inherits its service's, even in another allocation.
         run_id = find_run_id(run_id, {}) or None

@@ -22,7 +22,7 @@ from epochfence.protocol.service_messages import KeepAlive, ProcessExited
 from epochfence.rank.exit_lock import ExitLock
 from epochfence.system.memory_file import create_memory_file
 from epochfence.transport.blocking import send_frame
-from epochfence.transport.handshake import Channel
+from epochfence.transport.handshake import Channel, prepare_handshakes
 from epochfence.transport.sockets import connect_blocking, register_socket
 
 SILENCE_SECONDS = 0.2
@@ -124,6 +124,7 @@ def _watch_member(pid: int, exit_lock: ExitLock) -> None:
         if is_first:  # The member holds the lock by now.
             # It is no daemon, since the member's death also ends this loop.
             threading.Thread(target=report_exit).start()
+            prepare_handshakes(watch.token)
         if connection is not None:
             connection.close()
             connection = None

@@ -1,10 +1,12 @@
 """What a process presents in every handshake: the token, and the job that it belongs to."""
 
 import hashlib
+import hmac
 import os
 import struct
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
+from functools import lru_cache
 from pathlib import Path
 from typing import NamedTuple
 
@@ -58,6 +60,17 @@ Token = Credentials | str
 
 def get_credentials(token: Token) -> Credentials:
     return Credentials(token) if isinstance(token, str) else token
+
+
+@lru_cache(maxsize=16)
+def stretch_secret(secret: bytes) -> bytes:
+    """Return a key of which each guess costs 16 MiB and tens of milliseconds."""
+    return hashlib.scrypt(secret, salt=b"epochfence", n=1 << 14, r=8, p=1, dklen=32)
+
+
+def derive_key(token: str, purpose: bytes) -> bytes:
+    """Return a key that reveals neither `token` nor the key of another `purpose`."""
+    return hmac.digest(stretch_secret(token.encode()), purpose, "sha256")
 
 
 def find_run_id(given: str | None, environment: Mapping[str, str]) -> str:

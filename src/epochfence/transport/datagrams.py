@@ -6,12 +6,14 @@ import socket
 from collections.abc import Iterable
 from contextlib import suppress
 
+from epochfence.transport.credentials import stretch_secret
+
 MAX_DATAGRAM_BYTES = 512
 TAG_BYTES = 32
 
 
 def encode_datagram(key: bytes, payload: bytes) -> bytes:
-    return hmac.digest(key, payload, "sha256") + payload
+    return hmac.digest(stretch_secret(key), payload, "sha256") + payload
 
 
 def decode_datagram(key: bytes, datagram: bytes) -> bytes | None:

@@ -8,7 +8,6 @@ sends the response's preamble at once, so that an HTTP server answers it instead
 """
 
 import hashlib
-import hmac
 import ipaddress
 import os
 import struct
@@ -31,6 +30,7 @@ from epochfence.transport.credentials import (
     LABEL,
     Credentials,
     Token,
+    derive_key,
     find_label_conflict,
     get_credentials,
     read_encryption_setting,
@@ -102,8 +102,12 @@ def _create_state(credentials: Credentials, prologue: bytes) -> "HandshakeState 
         return _OpenHandshake(prologue)
     from epochfence.transport.noise import HandshakeState  # It would delay a service's start.
 
-    key = hmac.digest(b"epochfence connection", credentials.token.encode(), "sha256")
-    return HandshakeState(key, prologue)
+    return HandshakeState(derive_key(credentials.token, b"epochfence connection"), prologue)
+
+
+def prepare_handshakes(token: str) -> None:
+    """Do the imports and the key derivation that would otherwise delay the first handshake."""
+    _create_state(Credentials(token), b"")
 
 
 def create_preamble() -> bytes:
