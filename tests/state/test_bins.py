@@ -68,3 +68,16 @@ def test_magnitude_reveals_an_operand_that_is_not_finite_or_too_large(dtype, val
     key, units = sum_list([np.zeros(200, dtype), gradient, np.ones(200, dtype)])
     expected = pytest.approx(3e6, rel=0.1) if value == -3e6 else math.inf
     assert bins.parse_key(key)[3].find_magnitude(units) == expected
+
+
+@pytest.mark.parametrize("dtype", [np.float32, np.float64])
+@pytest.mark.parametrize("is_reversed", [False, True])
+def test_operand_with_a_corrupt_lowest_bin_adds_nothing(dtype, is_reversed):
+    """The difference of the bins 0 and -2**31 overflows 32 bits."""
+    key, units = sum_list([np.ones(1, dtype)])
+    corrupt, total = units.copy(), np.empty_like(units)
+    assert units.view(np.int32)[0] == 0
+    corrupt.view(np.int32)[0] = -(2**31)
+    operands = [corrupt, units] if is_reversed else [units, corrupt]
+    bins.parse_key(key)[3].sum_operands(operands, total, None)
+    assert total.tobytes() == units.tobytes()

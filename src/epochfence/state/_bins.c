@@ -43,7 +43,7 @@ static inline double get_power(int exponent) {
 }
 
 static inline void merge_narrow(NarrowUnit *total, const NarrowUnit *unit) {
-    int distance = total->bin - unit->bin;
+    int64_t distance = (int64_t)total->bin - unit->bin;
     if (distance < -1) {
         *total = *unit;
     } else if (distance == -1) {
@@ -63,8 +63,8 @@ static inline void merge_narrow(NarrowUnit *total, const NarrowUnit *unit) {
 static inline void merge_wide(WideUnit *total, const WideUnit *unit) {
     WideUnit high = total->bin >= unit->bin ? *total : *unit;
     const WideUnit *low = total->bin >= unit->bin ? unit : total;
-    int distance = high.bin - low->bin;
-    for (int k = distance; k < WIDE_DIGITS; k++) high.digits[k] += low->digits[k - distance];
+    int64_t distance = (int64_t)high.bin - low->bin; /* A corrupt bin can have any value. */
+    for (int64_t k = distance; k < WIDE_DIGITS; k++) high.digits[k] += low->digits[k - distance];
     *total = high;
 }
 
