@@ -6,6 +6,7 @@ from threading import Event
 import numpy as np
 import pytest
 
+from epochfence.objectstore import chunks as chunks_module
 from epochfence.objectstore.chunks import UploadedShard
 from epochfence.objectstore.client import DirectoryStore, StoreError
 from epochfence.protocol.uploads import UploadLocation
@@ -44,6 +45,7 @@ def test_write_fails_unless_the_store_returns_every_chunk(tmp_path, monkeypatch,
             write_object(store, key, data[:-1] + b"?")
 
     monkeypatch.setattr(DirectoryStore, "write_object", write_with_fault)
+    monkeypatch.setattr(chunks_module, "RETRY_TIMEOUT_SECONDS", 0.1)
     with pytest.raises(StoreError, match=f"chunk-{index} {fault}") as error:
         upload_weights(f"file://{tmp_path}")
     assert "write_chunks" in [entry.name for entry in error.traceback]

@@ -3,13 +3,16 @@
 import os
 import re
 import uuid
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from datetime import timedelta
+from functools import partial
 from pathlib import Path
-from typing import Any, Protocol
+from threading import Event
+from typing import Any, Protocol, TypeVar
 
 from epochfence.errors import StorageError
+from epochfence.objectstore.timeouts import MAX_TIMEOUT_FACTOR, get_request_runner
 from epochfence.protocol.uploads import normalize_store_url
 
 MAX_RETRY_COUNT = 2
@@ -18,6 +21,7 @@ MIN_SECRET_LENGTH = 4
 _SECRET_VARIABLE = re.compile(r"(AWS|GOOGLE)_.*(KEY|KEY_ID|TOKEN|SECRET).*")
 _ENDPOINT_VARIABLES = ("AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3")
 _WORD_VARIABLES = ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN", "AWS_REGION")
+_Result = TypeVar("_Result")
 
 
 class StoreError(StorageError):
@@ -179,7 +183,7 @@ class BucketStore:
         timeout = timedelta(seconds=timeout_seconds)
         options: dict[str, Any] = {
             "prefix": prefix or None,
-            "client_options": {"timeout": timeout},
+            "client_options": {"timeout": MAX_TIMEOUT_FACTOR * timeout},
             "retry_config": {"max_retries": MAX_RETRY_COUNT, "retry_timeout": timeout},
         }
         if _is_http_allowed():
@@ -226,7 +230,38 @@ class BucketStore:
         self.delete_objects(keys)
 
 
-def open_store(url: str, timeout_seconds: float) -> ObjectStore:
-    """`timeout_seconds` bounds each request to a bucket, and the time in which it is retried."""
+class _TimedStore:
+    def __init__(self, store: ObjectStore, timeout_seconds: float, cancelled: Event) -> None:
+        self.url, self._store, self._cancelled = store.url, store, cancelled
+        self._runner = get_request_runner(store.url, timeout_seconds)
+
+    def _run_request(self, request: Callable[[], _Result]) -> _Result:
+        try:
+            return self._runner.run_request(request, self._cancelled)
+        except (TimeoutError, RuntimeError) as error:
+            raise StoreError(f"cannot access {self.url}: {error}") from None
+
+    def read_object(self, key: str) -> bytes | None:
+        return self._run_request(partial(self._store.read_object, key))
+
+    def write_object(self, key: str, data: bytes) -> None:
+        self._run_request(partial(self._store.write_object, key, data))
+
+    def create_object(self, key: str, data: bytes) -> bool:
+        return self._run_request(partial(self._store.create_object, key, data))
+
+    def list_names(self, prefix: str) -> list[str]:
+        return self._run_request(partial(self._store.list_names, prefix))
+
+    def delete_objects(self, keys: Sequence[str]) -> None:
+        self._run_request(partial(self._store.delete_objects, keys))
+
+    def delete_prefix(self, prefix: str) -> None:
+        self._store.delete_prefix(prefix)  # It has any number of requests, and nothing awaits it.
+
+
+def open_store(url: str, timeout_seconds: float, cancelled: Event | None = None) -> ObjectStore:
+    """A request is repeated twice if it fails, or has no answer for at least `timeout_seconds`."""
     url = normalize_store_url(url)
-    return DirectoryStore(url) if url.startswith("file:") else BucketStore(url, timeout_seconds)
+    store = DirectoryStore(url) if url.startswith("file:") else BucketStore(url, timeout_seconds)
+    return _TimedStore(store, timeout_seconds, cancelled or Event())

@@ -13,7 +13,7 @@ from contextlib import suppress
 import msgspec
 import xxhash
 
-from epochfence.objectstore.client import DirectoryStore, ObjectStore, StoreError
+from epochfence.objectstore.client import ObjectStore, StoreError
 from epochfence.protocol.records import Record
 from epochfence.protocol.uploads import StoreIndex, parse_upload_order
 
@@ -112,7 +112,7 @@ class ConditionalWriteCheck:
         round_count = 1
         if store.url in self._suspect_urls:
             round_count = SUSPECT_STORE_ROUND_COUNT
-        elif is_index_new and not isinstance(store, DirectoryStore):
+        elif is_index_new and not store.url.startswith("file:"):
             round_count = NEW_INDEX_ROUND_COUNT
         if any(_count_successful_probes(store) > 1 for _ in range(round_count)):
             self._suspect_urls.add(store.url)

@@ -95,7 +95,7 @@ class StripeUploader:
         location, wait_for_link = command.location, partial(self._wait_for_link, cancelled)
         indexes = get_first_copy_chunks(manifest.chunk_count, command.stripe)
         if isinstance(location, UploadLocation):
-            shard = UploadedShard(location, self._rank, checksum)
+            shard = UploadedShard(location, self._rank, checksum, cancelled)
             shard.check_shared_store()
             shard.write_chunks(manifest, indexes, load_chunk, wait_for_link, cancelled)
             if command.stripe.index == 0 and not cancelled.is_set():
