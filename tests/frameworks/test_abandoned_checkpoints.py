@@ -1,6 +1,7 @@
 """The outputs of steps that a rollback has abandoned are withdrawn, and no others."""
 
 import json
+import shutil
 from pathlib import Path
 
 import pytest
@@ -88,3 +89,19 @@ def test_unlisted_files_of_a_record_of_version_3_are_refused(tmp_path):
     downgrade_records(tmp_path)
     with pytest.raises(ConfigurationError, match=r"abandoned step 10.*move that directory away"):
         withdraw_abandoned_outputs(ROLLED_BACK_WRITER, tmp_path)
+
+
+def keep_all_checkpoints(script, max_epochs):
+    callback = ModelCheckpoint("output", "{step}", monitor="error", save_top_k=-1)
+    fit_module(script, Module(), max_epochs=max_epochs, callbacks=[callback])
+    return sorted(path.name for path in Path().glob("output/*.ckpt"))
+
+
+def test_finished_job_that_is_repeated_from_its_upload_keeps_its_checkpoints(tmp_path):
+    """The second run has generation 1. The disks of the last two runs get no epoch."""
+    job = ScriptJob(tmp_path, keep_all_checkpoints, checkpoint_url=f"file://{tmp_path}/store")
+    for max_epochs in (1, 3, 3, 3):
+        (names,) = job.run_groups(max_epochs=max_epochs)
+        assert names == [f"step={10 * (epoch + 1)}.ckpt" for epoch in range(max_epochs)]
+        for directory in (tmp_path / "members", job.cluster.services[0].data_directory):
+            shutil.rmtree(directory)

@@ -153,6 +153,7 @@ class HealDriver:
                 opening.environment,
                 opening.gradient_layouts[rank] if opening.gradient_layouts else "",
                 id_number=opening.id_number,
+                recorded_id=opening.recorded_id,
                 upload=opening.upload,
                 is_job_running=opening.warmup is not None,
                 has_stage_ended=context.stage_end_step is not None,

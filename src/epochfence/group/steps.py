@@ -201,6 +201,7 @@ class StepDriver:
                 epoch.job.id_number,
                 inherited_slices=epoch.inherited_slices,
                 sites=sites,
+                generation=epoch.job.generation,
             )
             self._context.send_command(rank, command)
         if directive.revision:  # The group has missed the epoch's first directive.

@@ -24,6 +24,11 @@ class JobIdentity:
         self._store, self._trainer, self._on_rollback = store, trainer, on_rollback
         self.full_id: str | None = None
         """Changes on the training thread, in order with the steps and callbacks."""
+        self.recorded_id: tuple[str, int] | None = None
+        """The full id and the generation of the last started epoch. It changes with `full_id`.
+
+        A forced recovery that saves no step records its id nowhere, so no file may depend on it.
+        """
         self._fork_epoch: int | None = None
         self._id_number: int | None = None
         self._purged_fork_epoch = 0
@@ -40,7 +45,9 @@ class JobIdentity:
         if self._heal and self._heal.id_number != self._id_number:
             self._id_number = None  # The next epoch announces its id, and any rollback.
             full_id = format_job_id(self._heal.job_id, self._heal.id_number)
-            self._trainer.put_item(partial(self._announce_id, full_id, None))
+            generation, id_number = self._heal.recorded_id
+            recorded_id = (format_job_id(self._heal.job_id, id_number), generation)
+            self._trainer.put_item(partial(self._announce_id, full_id, recorded_id, None))
 
     def enter_epoch(self, command: EnterEpoch) -> None:
         self._heal = None
@@ -56,10 +63,13 @@ class JobIdentity:
             self._store.cancel_retentions()
             parent_id = format_job_id(command.job_id, fork.parent_id_number)
             rollback = JobRollback(fork.step, full_id, parent_id)
-        self._trainer.put_item(partial(self._announce_id, full_id, rollback))
+        recorded_id = (full_id, command.generation)
+        self._trainer.put_item(partial(self._announce_id, full_id, recorded_id, rollback))
 
-    def _announce_id(self, full_id: str, rollback: JobRollback | None) -> None:
-        self.full_id = full_id
+    def _announce_id(
+        self, full_id: str, recorded_id: tuple[str, int], rollback: JobRollback | None
+    ) -> None:
+        self.full_id, self.recorded_id = full_id, recorded_id
         if rollback and self._on_rollback:
             self._on_rollback(rollback)
 

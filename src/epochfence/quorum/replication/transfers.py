@@ -204,6 +204,7 @@ def _announce_transfer(state: JobState, group: Group) -> None:
     sources = state.get_directory(g for g in state.groups if g.has_reported and g is not group)
     reports = map(state.recovery.reports.get, heal.transfer.sources)
     environment = next((report.environment for report in reports if report), {})
+    recorded_job = state.epoch.job if state.epoch else state.job
     message = OpenTransfer(
         heal.transfer,
         state.job.job_id,
@@ -214,6 +215,7 @@ def _announce_transfer(state: JobState, group: Group) -> None:
         plan_warmup(state),
         state.declarations.gradient_layouts,
         id_number=state.job.id_number,
+        recorded_id=(recorded_job.generation, recorded_job.id_number),
         upload=locate_upload(state, group, heal.transfer.snapshot),
         min_final_step=min_final_step,
         offers=_list_needed_offers(state),
