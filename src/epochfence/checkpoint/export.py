@@ -7,11 +7,11 @@ import shutil
 import threading
 import time
 import uuid
-from collections.abc import Callable, Container, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from queue import Empty, SimpleQueue
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -29,7 +29,7 @@ from epochfence.checkpoint.file import (
 )
 from epochfence.checkpoint.info import ExportInfo
 from epochfence.checkpoint.rounds import plan_rounds
-from epochfence.checkpoint.stopped_job import StoppedJob, open_stopped_job
+from epochfence.checkpoint.stopped_job import StoppedJob, open_job_views, open_stopped_job
 from epochfence.checkpoint.weights import (
     count_tensor_bytes,
     derive_weights_checksum,
@@ -49,7 +49,7 @@ from epochfence.healing.environment import describe_environment
 from epochfence.healing.fetcher import Fetcher, FetchScope, MissingDataError
 from epochfence.healing.history import History
 from epochfence.healing.messages import TransferTag
-from epochfence.protocol.records import Address, Snapshot, format_job_id, get_lineage_id
+from epochfence.protocol.records import Address, Snapshot, StepValue, format_job_id, get_lineage_id
 from epochfence.protocol.service_messages import (
     CommandResult,
     ExportHeartbeat,
@@ -571,14 +571,16 @@ def _replay_rank(
     return state, manifest
 
 
-def _write_from_disks(
-    job: StoppedJob,
-    snapshot: Snapshot,
-    output: Path,
-    apply_update: ApplyUpdate | None,
-    *,
-    is_weights_only: bool,
-) -> ExportInfo:
+class _Source(NamedTuple):
+    """One way to obtain `snapshot`. With `apply_update`, it replays from the job's checkpoint."""
+
+    job: StoppedJob
+    snapshot: Snapshot
+    apply_update: ApplyUpdate | None = None
+
+
+def _write_from_disks(source: _Source, output: Path, *, is_weights_only: bool) -> ExportInfo:
+    job, snapshot, apply_update = source
     info = replace(job.create_export_info(snapshot), is_weights_only=is_weights_only)
     scope = FetchScope(threading.Event(), is_missing_fatal=True)
     with _create_atomically(output) as directory:
@@ -605,6 +607,50 @@ def read_head_info(directories: list[Path]) -> ExportInfo:
         return job.create_export_info(job.value.snapshot)
 
 
+def _list_sources(
+    jobs: Iterable[StoppedJob], value: StepValue, apply_update: ApplyUpdate | None
+) -> list[_Source]:
+    sources = []
+    for job in (each.select_value(value) for each in jobs):
+        sources.append(_Source(job, value.snapshot))
+        for base in job.list_older_checkpoints() if apply_update else ():
+            sources.append(_Source(job.select_checkpoint(base), value.snapshot, apply_update))
+    return sources
+
+
+def _list_older_sources(job: StoppedJob) -> list[_Source]:
+    older = job.list_older_checkpoints()
+    points = (point for point in job.restore_points if point.commit.checkpoint not in older)
+    return [
+        *(_Source(job, checkpoint) for checkpoint in (job.value.snapshot, *older)),
+        *(_Source(job.select_restore_point(point), point.commit.checkpoint) for point in points),
+    ]
+
+
+def _create_disk_error(
+    jobs: list[StoppedJob], has_apply_update: bool, reason: str
+) -> EpochfenceError:
+    job, stored = jobs[0], jobs[-1]
+    if job.value.step > (stored.optional_value or stored.value).step:
+        return StorageError(
+            f"a service's log has saved step {job.value.step}, but the members' directories end at "
+            f"step {stored.value.step}; export the job's upload (--checkpoint-url), pass its "
+            "current directories, or accept their last checkpoint (--allow-older)"
+        )
+    if has_apply_update or not (older := job.list_older_checkpoints()):
+        return StorageError(
+            f"cannot rebuild step {job.value.step} from the given directories; {reason}"
+        )
+    is_committed = job.last_commit is not None and job.last_commit.value == job.value
+    subject = "saved step" if is_committed else "step that may have been saved"
+    return ConfigurationError(
+        f"the last {subject} is {job.value.step}, but the last checkpoint is of step "
+        f"{older[0].step}; pass the job's apply_update (--apply-update) to replay the "
+        "later steps, accept that checkpoint (--allow-older), or resume the job and export "
+        "while it runs"
+    )
+
+
 def export_from_disks(
     directories: Sequence[Path],
     output: Path,
@@ -613,7 +659,7 @@ def export_from_disks(
     allow_older: bool = False,
     is_weights_only: bool = False,
 ) -> ExportInfo:
-    """Export the newest saved step in `directories`. An interrupted rollback may still abandon it.
+    """Export the step from which a resume on `directories` would continue.
 
     If that step has no checkpoint, `apply_update` replays the log. With `allow_older`, the last
     complete checkpoint is exported when the step cannot be rebuilt.
@@ -621,34 +667,28 @@ def export_from_disks(
     output = parse_local_path(output, "output")
     _check_output(output)
     with ExitStack() as stack:
-        job = open_stopped_job(
-            [parse_local_path(path, "directories") for path in directories], stack
-        )
-        head, older = job.value.snapshot, job.list_older_checkpoints()
-        options: list[tuple[StoppedJob, Snapshot, ApplyUpdate | None]] = [(job, head, None)]
-        if apply_update:
-            options += [(job.select_checkpoint(base), head, apply_update) for base in older]
+        jobs = open_job_views([parse_local_path(p, "directories") for p in directories], stack)
+        job, commit = jobs[0], jobs[0].last_commit
+        # A resume drops a step that some disks refute, unless the others hold all its parts.
+        values = [job.optional_value, job.value]
+        values += [commit.value] if commit and job.is_value_disputed else []
+        views = [each for each in jobs if each.epoch.job.full_id == job.epoch.job.full_id]
+        sources = [s for v in filter(None, values) for s in _list_sources(views, v, apply_update)]
         if allow_older:
-            options += [(job, checkpoint, None) for checkpoint in older]
-            options += [
-                (job.select_restore_point(point), point.commit.checkpoint, None)
-                for point in job.restore_points
-                if point.commit.checkpoint not in older
-            ]
-        for source, snapshot, replay in options:
+            sources += (source for each in jobs for source in _list_older_sources(each))
+        for source in sources:
             try:
-                return _write_from_disks(
-                    source, snapshot, output, replay, is_weights_only=is_weights_only
-                )
+                info = _write_from_disks(source, output, is_weights_only=is_weights_only)
             except MissingDataError as error:
                 reason = str(error)
-    if older and len(options) == 1:
-        is_committed = job.last_commit is not None and job.last_commit.value == job.value
-        subject = "saved step" if is_committed else "step that may have been saved"
-        raise ConfigurationError(
-            f"the last {subject} is {head.step}, but the last checkpoint is of step "
-            f"{older[0].step}; pass the job's apply_update (--apply-update) to replay the "
-            "later steps, accept that checkpoint (--allow-older), or resume the job and export "
-            "while it runs"
-        )
-    raise StorageError(f"cannot rebuild step {snapshot.step} from the given directories; {reason}")
+                continue
+            for warning in job.warnings:
+                logger.warning("%s", warning)
+            if info.step < (newest := job.optional_value or job.value).step:
+                logger.warning(
+                    "exporting step %d; step %d may have been saved, but needs further directories "
+                    "or --apply-update",
+                    *(info.step, newest.step),
+                )
+            return info
+    raise _create_disk_error(jobs, bool(apply_update) or allow_older, reason)

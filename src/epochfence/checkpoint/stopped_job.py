@@ -7,27 +7,39 @@ from contextlib import ExitStack, closing
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+from msgspec import structs
+
 from epochfence.checkpoint.info import ExportInfo
 from epochfence.errors import ConfigurationError, StorageError
-from epochfence.protocol.adoption import find_adopted_step, refute_claims
 from epochfence.protocol.records import (
     NO_STEP,
+    AdoptedStep,
+    Claim,
     CommitRecord,
     EpochRecord,
     HardState,
     ProgressRecord,
     RestorePoint,
     Schedule,
-    ScheduleRevision,
     Snapshot,
     StepValue,
-    find_newest_revision,
 )
 from epochfence.protocol.schedule import (
     create_fork_schedule,
     find_checkpoint_position,
     list_quarantined_batches,
 )
+from epochfence.protocol.service_messages import Report
+from epochfence.recovery.ancestry import find_diverged_commit, is_same_history
+from epochfence.recovery.claims import apply_disk_evidence, is_update_refuted
+from epochfence.recovery.head import (
+    JobHead,
+    LoggedHead,
+    derive_head,
+    find_newest_epoch,
+    list_proposals,
+)
+from epochfence.recovery.logs import LOG_FILE_NAME, read_logged_head
 from epochfence.storage import DiskStore, RecordFile, files
 
 logger = logging.getLogger(__name__)
@@ -46,12 +58,20 @@ class StoppedJob:
     """If its step is below that of `value`, the latter is only known to be acknowledged."""
     restore_points: tuple[RestorePoint, ...] = ()
     """The retained checkpoints below `value`, newest first."""
+    optional_value: StepValue | None = None
+    """The step after `value`. Some disks refute it, so a resume saves it only if it is complete."""
+    is_value_disputed: bool = False
+    """A resume would drop the step of `value` if the absent directories were lost."""
+    warnings: tuple[str, ...] = ()
 
     def list_older_checkpoints(self) -> list[Snapshot]:
         """Return the recorded checkpoints below `value`, newest first."""
         commit = self.last_commit
         snapshots = [commit.value.snapshot] if commit and commit.has_head_checkpoint else []
         return [each for each in (*snapshots, self.checkpoint) if each.step < self.value.step]
+
+    def select_value(self, value: StepValue) -> "StoppedJob":
+        return replace(self, value=value)
 
     def select_checkpoint(self, checkpoint: Snapshot) -> "StoppedJob":
         return replace(self, checkpoint=checkpoint)
@@ -93,34 +113,86 @@ def _find_member_directories(
     return members
 
 
-def _find_head(
-    epoch: EpochRecord,
-    revision: ScheduleRevision | None,
-    memories: list[tuple[int, int, ProgressRecord]],
-) -> tuple[StepValue, CommitRecord | None] | None:
-    """Return the step from which a cold start would resume, and the last commit.
-
-    `memories` holds each group's id, the first epoch on its disk, and its progress.
-    """
-    commits = [m.commit for group, _, m in memories if m.commit and group in epoch.groups]
-    commits = [commit for commit in commits if commit.epoch >= epoch.job.fork_epoch]
-    commits += [epoch.base_commit] if epoch.base_commit else []
-    commits += [revision.base_commit] if revision else []
-    commit = max(
-        commits,
-        key=lambda c: (c.value.step, c.checkpoint.step, c.has_head_checkpoint),
-        default=None,
-    )
-    # A group records a commit with its next acknowledgement, so the last step may lack one.
-    saved_step = commit.value.step if commit else NO_STEP
-    adopted = find_adopted_step(epoch, saved_step, [memory for *_, memory in memories], revision)
-    for group, first_epoch, memory in memories:
-        adopted = adopted and refute_claims(
-            adopted, group, first_epoch, memory.acknowledgement, None, may_be_old=True
+def _create_report(membership: HardState, progress: ProgressRecord | None) -> Report:
+    """Return what a leader would report after a restart on these records."""
+    if progress is None:
+        membership = structs.replace(
+            membership, has_participated=False, first_epoch=0, member_epoch=0
         )
-    if adopted is not None and adopted.claims:
-        return adopted.value, commit
-    return (commit.value, commit) if commit else None
+    number = membership.epoch.number if membership.epoch else 0
+    return Report(membership, progress or ProgressRecord(), number, None, (), (), 0, {}, NO_STEP)
+
+
+def _select_newest_disks(
+    disks: Iterable[tuple[int, Report]], epoch: EpochRecord
+) -> dict[int, Report]:
+    """Return one directory of each group, since a replaced machine keeps its old one."""
+
+    def get_order(disk: tuple[int, Report]) -> tuple[int, tuple[int, ...]]:
+        acknowledgement = disk[1].progress.acknowledgement
+        return disk[1].membership.member_epoch, acknowledgement.order if acknowledgement else ()
+
+    current = (
+        (group, report)
+        for group, report in disks
+        if not (known := report.membership.epoch) or known.job.generation >= epoch.job.generation
+    )
+    return dict(sorted(current, key=get_order))
+
+
+def _weigh_adopted_step(head: JobHead, reports: dict[int, Report]) -> AdoptedStep | None:
+    """Return the step after the last commit, with the claims that a recovery would keep."""
+    epoch, adopted = head.epoch, head.adopted
+    assert epoch is not None
+    for group, report in reports.items():
+        if adopted and is_same_history(report.membership.epoch, epoch.job):
+            adopted = apply_disk_evidence(
+                adopted, epoch.job, epoch, group, report, reports.values()
+            )
+    return adopted and structs.replace(adopted, claims=_list_open_claims(adopted, epoch, reports))
+
+
+def _list_open_claims(
+    adopted: AdoptedStep, epoch: EpochRecord, reports: dict[int, Report]
+) -> tuple[Claim, ...]:
+    step = adopted.value.step
+    return tuple(
+        c for c in adopted.claims if not (step and is_update_refuted(c, step, epoch, reports))
+    )
+
+
+def _read_logs(directories: Iterable[Path], job_id: str) -> list[LoggedHead]:
+    """Return the logs of job `job_id` that are in `directories`, or directly below them."""
+    logs = []
+    for directory in directories:
+        for path in (*directory.glob(LOG_FILE_NAME), *directory.glob(f"*/{LOG_FILE_NAME}")):
+            try:
+                logs.append(read_logged_head(path))
+            except StorageError as error:  # The groups remember the history too.
+                logger.warning("ignoring a service's log: %s", error)
+    return [log for log in logs if log.epoch and log.epoch.job.job_id == job_id]
+
+
+def _list_warnings(head: JobHead, disks: Iterable[tuple[int, Report]]) -> tuple[str, ...]:
+    """Name the records because of which a resume may not continue from `head`."""
+    assert head.epoch is not None
+    warnings = [
+        f"a rollback to step {fork.step} was interrupted, so a resume may abandon the later steps; "
+        "pass the service's directory as another --data-dir"
+        for proposal in head.proposals
+        if (fork := proposal.job.fork) and fork != head.epoch.job.fork
+    ]
+    warnings += (
+        f"two histories conflict: group {group} has saved step {commit.value.step}, which the "
+        "exported history lacks"
+        for group, report in disks
+        if (
+            commit := find_diverged_commit(
+                report.progress.commit, report.membership.epoch, head.epoch
+            )
+        )
+    )
+    return tuple(dict.fromkeys(warnings))
 
 
 def _list_restore_points(
@@ -164,10 +236,53 @@ def _check_absent_groups(
         )
 
 
+def _create_job(
+    head: JobHead, disks: list[tuple[int, Report]], stores: dict[int, list[DiskStore]]
+) -> StoppedJob | None:
+    """Return None if no step may have been saved."""
+    epoch, commit = head.epoch, head.commit
+    if epoch is None:
+        return None
+    reports = _select_newest_disks(disks, epoch)
+    adopted, optional_value, is_disputed = _weigh_adopted_step(head, reports), None, False
+    if adopted and adopted.claims:
+        value, empty_report = adopted.value, _create_report(HardState(), None)
+        all_reports = dict.fromkeys(range(epoch.job.group_count), empty_report) | reports
+        is_disputed = not _list_open_claims(adopted, epoch, all_reports)
+    elif commit:
+        value = commit.value
+        optional_value = adopted.value if adopted and not commit.is_final else None
+    else:
+        return None
+    memberships = (report.membership for report in reports.values())
+    return StoppedJob(
+        epoch,
+        (head.revision or epoch).schedule,
+        value,
+        commit.checkpoint if commit else value.snapshot,
+        stores,
+        commit,
+        _list_restore_points(epoch, memberships, value.step),
+        optional_value,
+        is_disputed,
+        _list_warnings(head, disks),
+    )
+
+
 def open_stopped_job(directories: list[Path], stack: ExitStack) -> StoppedJob:
-    """`stack` releases the directories. Raises StorageError if a member still runs."""
+    """Return the job that the members' directories hold, whatever a service's log adds.
+
+    `stack` releases the directories. Raises StorageError if a member still runs.
+    """
+    return open_job_views(directories, stack, reads_logs=False)[0]
+
+
+def open_job_views(
+    directories: list[Path], stack: ExitStack, *, reads_logs: bool = True
+) -> list[StoppedJob]:
+    """Return the job from which a resume continues, and then that of the members alone."""
     stores: dict[int, list[DiskStore]] = {}
-    disks: list[tuple[int, HardState, ProgressRecord | None]] = []
+    disks: list[tuple[int, Report]] = []
     errors: list[Exception] = []
     for path, (group, rank) in _find_member_directories(directories, errors).items():
         try:
@@ -181,47 +296,41 @@ def open_stopped_job(directories: list[Path], stack: ExitStack) -> StoppedJob:
             errors.append(error)
             continue
         if rank == 0:
-            disks.append((group, membership or HardState(), progress))
-    epochs = [membership.epoch for _, membership, _ in disks if membership.epoch]
+            disks.append((group, _create_report(membership or HardState(), progress)))
+    reports = [report for _, report in disks]
+    epochs = [report.membership.epoch for report in reports if report.membership.epoch]
     for failure in errors:
         logger.warning("cannot read a member's directory: %s", failure)
     names = ", ".join(map(str, directories))
     if len(job_ids := {epoch.job.job_id for epoch in epochs}) > 1:
         raise ConfigurationError(f"{names} hold several jobs: {', '.join(sorted(job_ids))}")
-    epoch = max(epochs, key=lambda epoch: epoch.order, default=None)
-    revision = find_newest_revision(epoch, [m.revision for _, m, _ in disks]) if epoch else None
-    memories, memberships = [], {}
-    for group, membership, progress in sorted(disks, key=lambda disk: disk[1].member_epoch):
-        known = membership.epoch
-        is_abandoned = known and epoch and known.job.generation < epoch.job.generation
-        if progress and not is_abandoned:
-            memories.append((group, membership.first_epoch, progress))
-            memberships[group] = membership
-    if epoch is None or (head := _find_head(epoch, revision, memories)) is None:
+    logs = _read_logs(directories, *job_ids) if reads_logs and job_ids else []
+    heads = [
+        derive_head(find_newest_epoch(reports, each), reports, each)
+        for each in ([logs, []] if logs else [logs])
+    ]
+    if not (jobs := [job for head in heads if (job := _create_job(head, disks, stores))]):
         if errors:
             raise StorageError(f"cannot read the job in {names}: {errors[0]}")
         raise ConfigurationError(
             f"no group-G/rank-0 directory directly in {names} records a saved step; pass the "
             "--data-dir of the job's members"
         )
+    epoch = jobs[0].epoch
     if absent_ranks := sorted(set(range(len(epoch.job.layouts))) - stores.keys()):
         raise ConfigurationError(
             f"no group-G/rank-{absent_ranks[0]} directory is in {names}; repeat --data-dir for "
             "each machine's data directory"
         )
+    memberships = {g: r.membership for g, r in _select_newest_disks(disks, epoch).items()}
     # A removed group knows the resize only as a proposal.
-    resizes = {
-        proposal.order: proposal
-        for membership in memberships.values()
-        for proposal in membership.proposals
+    resizes = [
+        proposal
+        for proposal in list_proposals(epoch, reports)
         if proposal.order > epoch.order
         and not proposal.job.has_same_size(epoch.job)
-        and proposal.schedule.first_step > head[0].step
-    }
-    for record in (epoch, *resizes.values()):
+        and proposal.schedule.first_step > jobs[0].value.step
+    ]
+    for record in (epoch, *resizes):
         _check_absent_groups(record, memberships, errors)
-    value, commit = head
-    checkpoint = commit.checkpoint if commit else value.snapshot
-    points = _list_restore_points(epoch, memberships.values(), value.step)
-    schedule = (revision or epoch).schedule
-    return StoppedJob(epoch, schedule, value, checkpoint, stores, commit, points)
+    return jobs

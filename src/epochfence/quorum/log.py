@@ -18,26 +18,23 @@ from msgspec.structs import replace
 from epochfence.errors import StorageError
 from epochfence.protocol.records import (
     CommitRecord,
-    EpochRecord,
     LogRecord,
     TermRecord,
-    TransferRecord,
 )
 from epochfence.quorum.log_reserve import LogReserve
+from epochfence.recovery.logs import LOG_FILE_NAME, read_current_records
 from epochfence.system.directories import create_directory, sync_directory
 from epochfence.system.directory_lock import DirectoryLock, DirectoryLockedError
 
 logger = logging.getLogger(__name__)
 FORMAT_VERSION = 8
 """Each version (1, 2, 4, 7, 8) has an odd number of set bits, so a flipped bit yields none."""
-LOG_FILE_NAME = "quorum.sqlite3"
 ORIGIN_FILE_NAME = "origin"
 """An empty file that is never written. No copy of it has its inode's change time."""
 RETAINED_RECORD_COUNT = 100_000
 PRUNE_INTERVAL = 1000
 REOPEN_DELAY_SECONDS = 0.25
 """Lets a recursive deletion of the directory end."""
-_decoder: msgspec.msgpack.Decoder[LogRecord] = msgspec.msgpack.Decoder(LogRecord)
 _CORRUPTION_CODES = (sqlite3.SQLITE_ERROR, sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 _COLUMNS = [
     (b"sequence", b"INTEGER", 1),
@@ -50,24 +47,6 @@ _WRITE_VERSION_OFFSET = 18
 
 class _CorruptLogError(StorageError):
     """SQLite, or a check of its result, rejected the log."""
-
-
-def _read_current_records(database: sqlite3.Connection) -> list[LogRecord]:
-    """Return the last record of each kind, and all transfer records of the last epoch."""
-    rows = database.execute(
-        """
-        SELECT payload, crc FROM records
-        WHERE sequence IN (SELECT max(sequence) FROM records WHERE kind != :transfer
-                           GROUP BY kind)
-           OR kind = :transfer AND sequence >
-              (SELECT coalesce(max(sequence), 0) FROM records WHERE kind = :epoch)
-        ORDER BY sequence
-        """,
-        {"transfer": TransferRecord.__name__, "epoch": EpochRecord.__name__},
-    ).fetchall()
-    if any(not isinstance(data, bytes) or zlib.crc32(data) != crc for data, crc in rows):
-        raise ValueError("a record has an incorrect CRC-32")
-    return [_decoder.decode(payload) for payload, _ in rows]
 
 
 def _check_structure(database: sqlite3.Connection) -> None:
@@ -98,7 +77,7 @@ def _read_log(path: Path) -> list[LogRecord]:
             if not version and not database.execute("SELECT 1 FROM sqlite_master").fetchall():
                 return []
             _check_structure(database)
-            return _read_current_records(database)
+            return read_current_records(database)
     except sqlite3.DatabaseError as error:
         if error.sqlite_errorcode & 0xFF not in _CORRUPTION_CODES:
             raise
@@ -217,7 +196,7 @@ class ServiceLog:
             with suppress(FileNotFoundError):
                 if os.path.samestat(self._file_status, self._path.stat()):
                     return []
-            records = _read_current_records(self._database)
+            records = read_current_records(self._database)
         except (OSError, ValueError, sqlite3.Error) as error:
             raise StorageError(f"cannot write {self._path}: {error}") from error
         logger.warning("%s was deleted; rewriting its current records", self._path)

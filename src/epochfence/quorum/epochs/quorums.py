@@ -20,6 +20,7 @@ from epochfence.protocol.records import (
 from epochfence.protocol.service_messages import Report
 from epochfence.quorum.epochs.quorum_view import QuorumView
 from epochfence.quorum.formatting import format_groups
+from epochfence.recovery.claims import is_participant
 
 FORCE_COMMAND = "`epochfence recover --force`"
 
@@ -39,16 +40,6 @@ def list_next_predecessors(view: QuorumView, job: JobRecord) -> tuple[Configurat
     return (*predecessors, Configuration(epoch.job, epoch.number, epoch.groups))
 
 
-def _is_participant(group: int, report: Report, job: JobRecord, epoch: EpochRecord | None) -> bool:
-    membership = report.membership
-    if epoch and any(p.order == epoch.order and group in p.groups for p in membership.proposals):
-        # The started `epoch` has admitted this disk, which has yet to enter it.
-        membership = replace(membership, has_participated=True, member_epoch=epoch.number)
-    if report.has_current_disk and membership.member_epoch < job.restart_epochs.get(group, 0):
-        return False  # The admitted disk is restarted until it enters, so this is another machine.
-    return membership.has_participated_in(job, group)
-
-
 def find_participants(
     view: QuorumView, job: JobRecord, groups: Set[int], newest_epoch: EpochRecord | None = None
 ) -> set[int]:
@@ -57,7 +48,7 @@ def find_participants(
     return {
         group
         for group in groups
-        if group < job.group_count and _is_participant(group, reports[group], job, epoch)
+        if group < job.group_count and is_participant(group, reports[group], job, epoch)
     }
 
 

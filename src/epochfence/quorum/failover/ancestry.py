@@ -1,16 +1,12 @@
-"""Decides whether a saved step belongs to an epoch's history, or contradicts it.
-
-The epochs of one term form one sequence. Two histories therefore agree up to a step if they
-attribute it to the same term.
-"""
+"""Records an epoch's ancestors, and stalls a recovery whose records show two histories."""
 
 from msgspec.structs import replace
 
-from epochfence.protocol.adoption import has_same_update
 from epochfence.protocol.records import NO_STEP, CommitRecord, Conflict, EpochEnd, EpochRecord, Term
 from epochfence.protocol.service_messages import Report
 from epochfence.quorum.epochs.quorums import FORCE_COMMAND
 from epochfence.quorum.state import Counter, JobState, format_groups
+from epochfence.recovery.ancestry import find_diverged_commit, is_ancestor
 
 MAX_TERM_ENDS = 64
 MAX_EPOCH_ENDS = 64
@@ -44,45 +40,8 @@ def list_epoch_ends(state: JobState, group_ids: tuple[int, ...]) -> tuple[EpochE
     return ends[-MAX_EPOCH_ENDS:]
 
 
-def _find_term(epoch: EpochRecord, step: int) -> Term | None:
-    if not epoch.term_ends or step <= epoch.term_ends[0][1]:
-        return None
-    return next((term for term, last_step in epoch.term_ends if step <= last_step), epoch.term)
-
-
-def is_ancestor(commit: CommitRecord, known: EpochRecord, epoch: EpochRecord) -> bool:
-    """Return whether `epoch` continues from `commit`, which is in the history of `known`."""
-    step, base = commit.value.step, epoch.base_commit
-    if epoch.adopted and step == epoch.adopted.value.step:
-        return has_same_update(commit.value, epoch.adopted.value)
-    if base is None or step >= base.value.step:
-        return base is not None and commit.value == base.value
-    terms = {_find_term(known, step), _find_term(epoch, step)}
-    return len(terms - {None}) < 2
-
-
-def _find_diverged_commit(
-    commit: CommitRecord | None, known: EpochRecord | None, epoch: EpochRecord
-) -> CommitRecord | None:
-    """Return the last saved step of a disk, if `epoch` lacks it and no operator abandoned it."""
-    if known is None or known.order == epoch.order:
-        return None
-    if (known.job.job_id, known.job.generation) != (epoch.job.job_id, epoch.job.generation):
-        return None
-    if commit is None or commit.epoch != known.number:
-        commit = known.base_commit
-    fork = epoch.job.fork
-    is_parent = fork is not None and known.job.fork_epoch == fork.parent_epoch
-    if commit and fork and is_parent and commit.value.step > fork.parent_step:
-        return commit  # The rollback has abandoned only the steps up to `parent_step`.
-    if commit is None or commit.epoch < max(known.job.fork_epoch, epoch.job.fork_epoch):
-        return None  # A rollback has kept or abandoned it.
-    is_kept = known.job.fork_epoch == epoch.job.fork_epoch and is_ancestor(commit, known, epoch)
-    return None if is_kept else commit
-
-
 def find_lost_commit(report: Report, epoch: EpochRecord) -> CommitRecord | None:
-    return _find_diverged_commit(report.progress.commit, report.membership.epoch, epoch)
+    return find_diverged_commit(report.progress.commit, report.membership.epoch, epoch)
 
 
 def _has_diverged_log(state: JobState, epoch: EpochRecord, logged: Conflict) -> bool:
@@ -91,7 +50,7 @@ def _has_diverged_log(state: JobState, epoch: EpochRecord, logged: Conflict) -> 
         # This process may have saved its steps after the operator's decision.
         has_saved_steps = state.counters[Counter.COMMITS] > 0 or logged.has_diverged_log
         return has_saved_steps and not is_ancestor(commit, known, epoch)
-    return _find_diverged_commit(commit, known, epoch) is not None
+    return find_diverged_commit(commit, known, epoch) is not None
 
 
 def _update_conflict(state: JobState, epoch: EpochRecord) -> Conflict:

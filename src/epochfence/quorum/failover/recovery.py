@@ -5,11 +5,11 @@ its proposal. The proofs of `quorums` each guarantee a report from one of those 
 report adds to the history, but a proof counts only reports that held at one instant.
 """
 
-from collections import Counter
+from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from epochfence.protocol.adoption import find_adopted_step, has_epoch_end, refute_claims
+from epochfence.protocol.adoption import find_adopted_step, has_epoch_end
 from epochfence.protocol.records import (
     NO_STEP,
     STRIPE_COPY_COUNT,
@@ -18,7 +18,6 @@ from epochfence.protocol.records import (
     Configuration,
     EpochRecord,
     JobRecord,
-    ScheduleRevision,
     StepValue,
     find_newest_revision,
 )
@@ -41,39 +40,26 @@ from epochfence.quorum.replication import restore_points, transfers
 from epochfence.quorum.state import JobState, format_groups
 from epochfence.quorum.store import coordinator as store
 from epochfence.quorum.store import resuming, witness
-from epochfence.quorum.store.resuming import DiskHistory
+from epochfence.recovery import head as job_head
+from epochfence.recovery.ancestry import is_in_history, is_same_history
+from epochfence.recovery.claims import apply_disk_evidence, is_update_refuted
+from epochfence.recovery.head import JobHead, LoggedHead
 
 NO_JOB_REASON = "no reporting group remembers a job, and a standby never creates one"
 COLD_START_SECONDS = 30.0
 
 
+def _iter_all_reports(state: JobState) -> Iterator[Report]:
+    yield from state.recovery.reports.values()
+    yield from (report for _, report in state.recovery.evidence.late_reports)
+
+
 def _get_all_reports(state: JobState) -> list[Report]:
-    late_reports = (report for _, report in state.recovery.evidence.late_reports)
-    return [*state.recovery.reports.values(), *late_reports]
+    return list(_iter_all_reports(state))
 
 
 def knows_epoch(report: Report, epoch: EpochRecord) -> bool:
     return report.membership.epoch is not None and report.membership.epoch.order == epoch.order
-
-
-def _is_same_history(known: EpochRecord | None, job: JobRecord) -> bool:
-    return known is not None and known.job.history_key == job.history_key
-
-
-def _is_in_history(commit: CommitRecord, known: EpochRecord | None, epoch: EpochRecord) -> bool:
-    """Return whether `epoch` allows for `commit`, from a disk whose newest epoch is `known`."""
-    if known is None or not _is_same_history(known, epoch.job):
-        return False
-    if commit.epoch < epoch.job.fork_epoch:
-        return commit == epoch.base_commit
-    if known.order == epoch.order and commit.epoch == epoch.number:
-        return True
-    return ancestry.is_ancestor(commit, known, epoch)
-
-
-def _find_revision(state: JobState, epoch: EpochRecord) -> ScheduleRevision | None:
-    reported = (report.membership.revision for report in _get_all_reports(state))
-    return find_newest_revision(epoch, [state.history.revision, *reported])
 
 
 def _has_newer_revision(state: JobState, report: Report) -> bool:
@@ -81,42 +67,19 @@ def _has_newer_revision(state: JobState, report: Report) -> bool:
     return state.epoch is not None and find_newest_revision(state.epoch, revisions) != revisions[0]
 
 
+def _list_logs(state: JobState) -> list[LoggedHead]:
+    return [LoggedHead(state.epoch, state.commit, state.history.revision)]
+
+
 def find_newest_commit(state: JobState, epoch: EpochRecord) -> CommitRecord | None:
-    disks = [(r.progress.commit, r.membership.epoch) for r in _get_all_reports(state)]
-    if revision := _find_revision(state, epoch):
-        disks.append((revision.base_commit, epoch))
-    commits = [
-        commit
-        for commit, known in [(epoch.base_commit, epoch), *disks, (state.commit, state.epoch)]
-        if commit and _is_in_history(commit, known, epoch)
-    ]
-    return max(
-        commits,
-        key=lambda c: (
-            c.value.step,
-            c.epoch,
-            len(c.stages),
-            c.run_number,
-            c.is_final,
-            c.checkpoint.step,
-            c.has_head_checkpoint,
-        ),
-        default=None,
-    )
+    return job_head.find_newest_commit(epoch, _get_all_reports(state), _list_logs(state))
 
 
 def find_newest_epoch(state: JobState) -> EpochRecord | None:
-    """Return the newest started epoch of the service's job, else of the most reported job."""
-    epochs = [r.membership.epoch for r in _get_all_reports(state) if r.membership.epoch]
-    if state.epoch:
-        job_id = state.epoch.job.job_id
-        epochs.append(state.epoch)
-    elif epochs:
-        job_id = Counter(epoch.job.job_id for epoch in epochs).most_common(1)[0][0]
-    else:
-        return None
-    epochs += filter(None, [witness.find_witnessed_epoch(state, job_id)])
-    return max((e for e in epochs if e.job.job_id == job_id), key=lambda epoch: epoch.order)
+    """Return the newest started epoch in the reports, the service's log and the witness."""
+    epoch = job_head.find_newest_epoch(_get_all_reports(state), _list_logs(state))
+    witnessed = witness.find_witnessed_epoch(state, epoch.job.job_id) if epoch else None
+    return witnessed if epoch and witnessed and witnessed.order > epoch.order else epoch
 
 
 def is_empty_disk(state: JobState) -> bool:
@@ -226,13 +189,14 @@ def _adopt_size(state: JobState, job: JobRecord) -> None:
         )
 
 
-def _adopt_history(state: JobState, epoch: EpochRecord, newer: list[EpochRecord]) -> None:
+def _adopt_history(state: JobState, head: JobHead) -> None:
+    epoch, commit, newer, revision, adopted = head
+    assert epoch is not None
     reports = {
         group: report
         for group, report in state.recovery.reports.items()
-        if _is_same_history(report.membership.epoch, epoch.job)
+        if is_same_history(report.membership.epoch, epoch.job)
     }
-    commit = find_newest_commit(state, epoch)
     if epoch != state.epoch:
         if epoch.job.log_id == (record := state.history.term_record).log_id != 0:
             # This log is an old copy of the one that proposed `epoch`.
@@ -241,7 +205,6 @@ def _adopt_history(state: JobState, epoch: EpochRecord, newer: list[EpochRecord]
         # P4 holds in this log too: the newer epoch already ended these transfers.
         transfers.abort_all_transfers(state, f"epoch {epoch.number} was recovered")
         state.append_record(epoch)
-    revision = _find_revision(state, epoch)
     state.history.set_revision(revision)
     state.attempt.start_attempt(max(state.attempt.number, revision.attempt if revision else 0))
     if commit and commit != state.commit:
@@ -251,12 +214,6 @@ def _adopt_history(state: JobState, epoch: EpochRecord, newer: list[EpochRecord]
     state.checkpoints.record_holders(epoch.holders)
     restore_points.recover_points(state, epoch, _get_all_reports(state))
     _adopt_size(state, epoch.job)
-    records = (
-        report.progress
-        for report in _get_all_reports(state)
-        if _is_same_history(report.membership.epoch, epoch.job)
-    )
-    adopted = find_adopted_step(epoch, state.saved_step, records, revision)
     if adopted and not has_proposing_log(state.create_quorum_view(), epoch):
         claims = tuple(replace(claim, is_log_missing=True) for claim in adopted.claims)
         adopted = replace(adopted, claims=claims)
@@ -274,61 +231,22 @@ def _apply_epoch_end(state: JobState, report: Report) -> None:
     epoch, adopted = state.epoch, state.adopted
     if not (epoch and adopted and adopted.claims):
         return
-    is_same_history = _is_same_history(report.membership.epoch, epoch.job)
-    if is_same_history and has_epoch_end(report.progress, epoch, state.saved_step):
+    is_known = is_same_history(report.membership.epoch, epoch.job)
+    if is_known and has_epoch_end(report.progress, epoch, state.saved_step):
         carried = find_adopted_step(epoch, state.saved_step, [report.progress], None)
         claims = tuple(claim for claim in adopted.claims if claim.epoch != epoch.number)
         state.history.adopt_step(replace(carried, claims=claims) if carried else None)
-
-
-def _lacks_retained_step(state: JobState, report: Report) -> bool:
-    """Return whether `report` predates the adopted step, which a restore point shows as saved.
-
-    A group syncs a restore point at once, but a commit only with its next acknowledgement.
-    """
-    assert state.job is not None and state.adopted is not None
-    value, acknowledgement = state.adopted.value, report.progress.acknowledgement
-    if acknowledgement and acknowledgement.value.step >= value.step:
-        return False
-    # An epoch after that of a claim may have admitted an old disk.
-    has_later_epoch = any(c.epoch < report.membership.member_epoch for c in state.adopted.claims)
-    if (report.has_current_disk or report.attempt is not None) and not has_later_epoch:
-        return False
-    records = (each.membership.restore_points for each in _get_all_reports(state))
-    return any(claim.is_retained for claim in state.adopted.claims) or any(
-        record.points[-1].commit.value == value
-        for record in records
-        if record.points and record.history_key == state.job.history_key
-    )
 
 
 def apply_evidence(state: JobState, group: int, report: Report) -> None:
     """Confirm the claims that `report` supports, and drop those that it contradicts."""
     assert state.job is not None
     _apply_epoch_end(state, report)
-    if state.adopted is None or not report.membership.has_participated_in(state.job, group):
-        return
-    if _lacks_retained_step(state, report):
-        # The recovery removes that restore point from the lists, so the claims keep the evidence.
-        claims = tuple(replace(claim, is_retained=True) for claim in state.adopted.claims)
-        state.history.adopt_step(replace(state.adopted, claims=claims))
-        return  # An old disk refutes no claim.
-    live_attempt = None if report.attempt is None else (report.epoch_number, report.attempt)
-    adopted = refute_claims(
-        state.adopted,
-        group,
-        report.membership.first_epoch,
-        report.progress.acknowledgement,
-        live_attempt,
-        may_be_old=not report.has_current_disk,
-        member_epoch=report.membership.member_epoch,
-        is_copy=report.has_copied_disk,
-    )
-    in_epoch = state.epoch.adopted if state.epoch else None
-    if adopted is None and in_epoch and in_epoch.value == state.adopted.value:
-        # The members are already acknowledging it; only an epoch change can drop it.
-        adopted = replace(state.adopted, claims=())
-    state.history.adopt_step(adopted)
+    if state.adopted:
+        evidence = (group, report, _iter_all_reports(state))
+        state.history.adopt_step(
+            apply_disk_evidence(state.adopted, state.job, state.epoch, *evidence)
+        )
 
 
 def _lacks_step_zero(report: Report, claim: Claim, value: StepValue) -> bool:
@@ -366,38 +284,9 @@ def _find_damaged_groups(state: JobState, holders: tuple[int, ...]) -> list[int]
     return [g for g, r in reports if g in holders and r.has_empty_rank and not r.was_member]
 
 
-def _has_refuting_copy(state: JobState, claim: Claim) -> bool:
-    """Return whether a possible copy ends just before `claim`, and no disk is absent or empty."""
-    step, has_refutation = state.saved_step, False
-    for report in map(state.recovery.reports.get, claim.groups):
-        if not (report and 0 < report.membership.first_epoch <= claim.epoch):
-            return False
-        if report.has_copied_disk or claim.is_log_missing:
-            last = record.order if (record := report.progress.acknowledgement) else (0, NO_STEP, 0)
-            has_previous_step = claim.is_first_step or last[:2] >= (claim.epoch, step)
-            has_refutation |= has_previous_step and last < (claim.epoch, step + 1, claim.attempt)
-    return has_refutation
-
-
 def _is_update_refuted(state: JobState, claim: Claim) -> bool:
-    """Return whether too many disks are lost for that of the refuting group to be old as well."""
     assert state.epoch is not None
-    if claim.refuting_group is None and not _has_refuting_copy(state, claim):
-        return False
-    lacking = set() if claim.refuting_group is None else {claim.refuting_group}
-    order = (claim.epoch, state.saved_step + 1, claim.attempt)
-    for group in state.recovery.reports.keys() & claim.groups:
-        report = state.recovery.reports[group]
-        acknowledgement = report.progress.acknowledgement
-        if (
-            acknowledgement is None
-            or acknowledgement.order < order
-            or report.membership.first_epoch > claim.epoch
-            or (report.has_empty_rank and not report.was_member)
-        ):
-            lacking.add(group)
-    holders = state.epoch.holders if claim.epoch == state.epoch.number else claim.groups
-    return len(lacking) >= STRIPE_COPY_COUNT or lacking.issuperset(holders)
+    return is_update_refuted(claim, state.saved_step + 1, state.epoch, state.recovery.reports)
 
 
 def review_claims(state: JobState) -> None:
@@ -451,30 +340,18 @@ def _delay_cold_start(state: JobState, epoch: EpochRecord | None, reporters: set
     return True
 
 
-def _list_proposals(state: JobState, epoch: EpochRecord | None) -> list[EpochRecord]:
-    proposals = {
-        proposal.order: proposal
-        for report in _get_all_reports(state)
-        for proposal in report.membership.proposals
-        if epoch is None or (proposal.job.job_id == epoch.job.job_id)
-    }
-    return list(proposals.values())
+def read_disk_history(state: JobState) -> JobHead:
+    return job_head.derive_head(
+        find_newest_epoch(state), _get_all_reports(state), _list_logs(state)
+    )
 
 
-def read_disk_history(state: JobState) -> DiskHistory:
-    if (epoch := find_newest_epoch(state)) is None:
-        return DiskHistory(None, None, _list_proposals(state, None))
-    commit = find_newest_commit(state, epoch)
-    newer = (proposal for proposal in _list_proposals(state, epoch) if proposal.order > epoch.order)
-    return DiskHistory(epoch, commit, [p for p in newer if not _is_obsolete(p, epoch, commit)])
-
-
-def _find_missing_history(state: JobState, disks: DiskHistory, groups: set[int]) -> str | None:
+def _find_missing_history(state: JobState, disks: JobHead, groups: set[int]) -> str | None:
     missing_proof = _find_missing_proof(state, disks.epoch, disks.proposals, groups)
     return resuming.describe_obstacle(state, disks, groups, missing_proof)
 
 
-def _find_obstacle(state: JobState, disks: DiskHistory, groups: set[int]) -> str | None:
+def _find_obstacle(state: JobState, disks: JobHead, groups: set[int]) -> str | None:
     state.store.set_awaited(False)
     missing = _find_missing_history(state, disks, groups)
     return missing or witness.find_missing_claim(state, disks.epoch, disks.proposals, groups)
@@ -518,12 +395,14 @@ def try_recover(state: JobState) -> bool:
         return False
 
     state.recovery.mark_complete(state.now)
-    state.history.reserve_epoch_numbers((epoch, *_list_proposals(state, epoch)))
+    state.history.reserve_epoch_numbers(
+        (epoch, *job_head.list_proposals(epoch, _get_all_reports(state)))
+    )
     if epoch is None:
         state.history.configure_job(store.configure_new_job(state, _create_job(state, newer)))
         state.change.add_cause("job started")
         return True
-    _adopt_history(state, epoch, newer)
+    _adopt_history(state, disks)
     if state.recovery.is_forced:
         start_generation(state)
     elif newer:
@@ -531,18 +410,6 @@ def try_recover(state: JobState) -> bool:
     review_job_id(state)
     state.add_notice(f"recovered epoch {epoch.number} at saved step {state.saved_step}")
     return True
-
-
-def _is_obsolete(proposal: EpochRecord, epoch: EpochRecord, commit: CommitRecord | None) -> bool:
-    """Return whether an older epoch has saved a step that `proposal` would have saved."""
-    if proposal.term < epoch.term:
-        return True  # Only its generation is newer: a later recovery has cancelled that force.
-    head = proposal.adopted or proposal.base_commit
-    saved_step = commit.value.step if commit else NO_STEP
-    key, step = proposal.job.history_key, head.value.step if head else NO_STEP
-    if (fork := proposal.job.fork) and fork.epoch == proposal.number:
-        key, step = (key[0], key[1], fork.parent_epoch), fork.parent_step
-    return key == epoch.job.history_key and saved_step > step
 
 
 def _get_logged_step(state: JobState) -> int:
@@ -572,7 +439,7 @@ def find_newer_history(state: JobState, report: Report) -> str | None:
     if (
         commit
         and commit.value.step > _get_logged_step(state)
-        and _is_in_history(commit, known, epoch)
+        and is_in_history(commit, known, epoch)
     ):
         return f"saved step {commit.value.step}"
     if _has_newer_revision(state, report):
@@ -586,7 +453,9 @@ def find_newer_history(state: JobState, report: Report) -> str | None:
         return "a saved step"
     for proposal in filter(is_newer, report.membership.proposals):
         is_known = proposal in state.history.unresolved_proposals
-        if not (is_known or _is_obsolete(proposal, epoch, state.history.logged_commit)):
+        if not (
+            is_known or job_head.is_proposal_obsolete(proposal, epoch, state.history.logged_commit)
+        ):
             return f"a proposal of epoch {proposal.number}"
     return None
 

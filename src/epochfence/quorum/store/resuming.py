@@ -1,39 +1,30 @@
 """The part of a recovery that decides on an upload, and makes it the head of a new job id."""
 
 from collections.abc import Set
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from epochfence.protocol.records import CommitRecord, EpochRecord
+from epochfence.protocol.records import EpochRecord
 from epochfence.protocol.uploads import Upload
 from epochfence.quorum.failover.generations import start_generation
 from epochfence.quorum.replication import restore_points, transfers
 from epochfence.quorum.state import JobState, format_groups
 from epochfence.quorum.store import index as store_index
 from epochfence.quorum.store import resume, witness
+from epochfence.recovery.head import JobHead
 
 
-class DiskHistory(NamedTuple):
-    """What the reports and the service's log show."""
-
-    epoch: EpochRecord | None
-    commit: CommitRecord | None
-    proposals: list[EpochRecord]
-    """These are newer than `epoch`."""
-
-
-def _has_no_disk(state: JobState, disks: DiskHistory) -> bool:
+def _has_no_disk(state: JobState, disks: JobHead) -> bool:
     return resume.has_no_disk(state, disks.epoch.job if disks.epoch else None)
 
 
-def _is_ahead(state: JobState, upload: Upload, disks: DiskHistory) -> bool:
+def _is_ahead(state: JobState, upload: Upload, disks: JobHead) -> bool:
     if disks.epoch is None or (disks.commit is None and _has_no_disk(state, disks)):
         return True
     return resume.is_upload_ahead(upload, disks.epoch, disks.commit, disks.proposals)
 
 
-def find_replacing_upload(state: JobState, disks: DiskHistory) -> Upload | None:
+def find_replacing_upload(state: JobState, disks: JobHead) -> Upload | None:
     """Return the upload from which a forced recovery continues, since the disks have less."""
     upload = resume.find_newest_upload(state, disks.epoch)
     return (
@@ -44,7 +35,7 @@ def find_replacing_upload(state: JobState, disks: DiskHistory) -> Upload | None:
 
 
 def describe_obstacle(
-    state: JobState, disks: DiskHistory, groups: Set[int], missing_proof: str | None
+    state: JobState, disks: JobHead, groups: Set[int], missing_proof: str | None
 ) -> str | None:
     """Return `missing_proof`, or what the recovery waits for if the store has more steps."""
     upload = find_replacing_upload(state, disks)
@@ -72,7 +63,7 @@ def describe_obstacle(
     return f"the job resumes from step {upload.step} in {state.store.view.url}; {waiting}"
 
 
-def _choose_upload(state: JobState, disks: DiskHistory, groups: Set[int]) -> Upload | None:
+def _choose_upload(state: JobState, disks: JobHead, groups: Set[int]) -> Upload | None:
     replacing = find_replacing_upload(state, disks)
     if replacing and (index := state.store.view.index) and index.term > state.term:
         state.store.require_term(index.term)  # After a force, a new term would cancel it.
@@ -88,7 +79,7 @@ def _choose_upload(state: JobState, disks: DiskHistory, groups: Set[int]) -> Upl
     return replacing if state.options.allow_upload_rollback and has_all_groups else None
 
 
-def select_upload(state: JobState, disks: DiskHistory, groups: Set[int]) -> Upload | None:
+def select_upload(state: JobState, disks: JobHead, groups: Set[int]) -> Upload | None:
     """Call this if the disks give no proof. The caller then needs `claim_store`."""
     if state.recovery.is_automatic or not state.store.view.is_known or not groups:
         return None
@@ -122,7 +113,7 @@ def _start_new_id(state: JobState, upload: Upload, known: EpochRecord | None) ->
     state.add_notice(text)
 
 
-def recover_from_upload(state: JobState, upload: Upload, disks: DiskHistory) -> None:
+def recover_from_upload(state: JobState, upload: Upload, disks: JobHead) -> None:
     epoch, index = upload.epoch, state.store.view.index
     assert index is not None
     state.recovery.waive_proof()
