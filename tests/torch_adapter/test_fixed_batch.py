@@ -74,6 +74,7 @@ def test_change_after_the_last_batch_is_refused(cluster, subject):
         if "buffer" in subject:
             model.temperature += 1
         else:
+            model.zero_grad()
             model[0].weight.sum().backward()
         with pytest.raises(ConfigurationError, match=f"{subject} changed after the step's last"):
             replica.submit_gradients()

@@ -27,6 +27,7 @@ from epochfence.member.program import ProgramRecorder, validate_stage
 from epochfence.member.runtime import MemberRuntime
 from epochfence.member.settings import SettingKeywords, load_settings
 from epochfence.member.signals import handle_sigterm
+from epochfence.member.state_handover import StateHandover, describe_arrays
 from epochfence.member.step_tracer import create_step_tracer
 from epochfence.monitoring.logs import configure_member_logging
 from epochfence.protocol.rank_messages import Compute, Finish, SetFinalStep
@@ -142,6 +143,7 @@ class Replica:
         self._stage = stage
         self.settings = load_settings(**settings)
         self._program = ProgramRecorder(self.settings)
+        self._handover = StateHandover(self.settings, stage, partial(describe_arrays, state))
         self._tracer = create_step_tracer(self.settings, state)
         compression = self.settings.gradient_compression
         self._state, self._on_saved = state, on_saved
@@ -183,7 +185,7 @@ class Replica:
         self._step_started_at = 0.0
         self._has_joined = self._is_in_callback = self._has_requested_drain = False
         self._has_requested_stop = self._has_trained = False
-        self._finished_step = self._confirmed_step = NO_STEP
+        self._finished_step = self._confirmed_step = self._computed_step = NO_STEP
 
     def __enter__(self) -> Self:
         if self._runtime is not None:
@@ -195,6 +197,8 @@ class Replica:
         self._finished_step, self._unsubmitted, self._refused_gradients = NO_STEP, None, None
         self._has_joined, self._opening_pid, self._confirmed_step = False, os.getpid(), NO_STEP
         self._has_requested_drain = self._has_requested_stop = self._has_trained = False
+        self._computed_step = NO_STEP
+        self._handover.record_opening()
         if self._tracer:
             self._tracer.load_initial_state()
         with ExitStack() as resources:
@@ -245,9 +249,13 @@ class Replica:
             return  # A forked child has none of the threads, and must not close the parent's files.
         with self._resources:
             is_clean = error is None or (isinstance(error, SystemExit) and not error.code)
+            self._handover.record_close(is_own_result=False)
             if is_clean and not runtime.executor.trainer.has_failed:
                 self._program.record_close_position(runtime.executor.final_step, self._stage)
                 self._leave_job(runtime)
+                step = self._get_state_step(runtime.executor)
+                is_own_result = step == runtime.executor.final_step or step <= self._computed_step
+                self._handover.record_close(is_own_result=is_own_result)
                 release = runtime.executor.release
                 is_drained = self._has_requested_drain or bool(release and release.is_drain)
                 if not is_drained:
@@ -405,6 +413,7 @@ class Replica:
         if not 0 <= (final_step := operator.index(final_step)) <= MAX_STEP:
             raise ConfigurationError(f"final_step={final_step} is outside 0..{MAX_STEP}")
         runtime = self._get_runtime()
+        self._handover.check_opening()
         self._check_previous_close(runtime, final_step)
         runtime.executor.final_step = final_step
         run_number = 0 if self._has_trained else self._program.read_state().next_run_number
@@ -462,6 +471,7 @@ class Replica:
                 self._unsubmitted, self._step_started_at = command, time.monotonic()
                 self._batches.begin_computation(command)
                 self._has_trained |= not command.is_warmup
+                self._computed_step = self._computed_step if command.is_warmup else command.step
         self._weight, self._has_parts = None, False
         return self._create_step(self._unsubmitted, self._batches.begin_step(accumulate=accumulate))
 

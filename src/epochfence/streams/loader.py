@@ -9,6 +9,7 @@ import numpy as np
 
 from epochfence.errors import ConfigurationError
 from epochfence.member.replica import Replica
+from epochfence.member.state_handover import exempt_array
 from epochfence.protocol.steps import Step
 from epochfence.protocol.stream_affinity import STREAM_COUNT_INPUT
 from epochfence.state.memory import Array
@@ -51,6 +52,7 @@ class StreamLoader:
         self._inputs = {"sample_order": digest, "batch_size": batch_size, "stream_seed": seed}
         self._inputs[STREAM_COUNT_INPUT] = stream_count
         self.cursors: Array = np.zeros(stream_set.TABLE_BYTES, np.uint8)
+        exempt_array(self.cursors)
         self._rank, self._rank_count = data_parallel_rank, data_parallel_size
         layout = stream_set.StreamLayout(stream_count, data_parallel_size)
         self._streams = stream_set.StreamSet(settings, layout)

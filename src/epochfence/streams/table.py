@@ -5,16 +5,21 @@ the program's streams.
 """
 
 import struct
+from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from xxhash import xxh32_intdigest
 
 from epochfence.state.memory import Array
 
 PIECE_COUNT, PIECE_BYTES = 32, 128
 _PRIORITY = struct.Struct(">II")
-"""It begins each piece of a slot, so the all-reduce's maximum takes them from one contributor."""
+"""The age and the digest of a record. It begins each piece, so one record wins a whole slot.
+
+Before 0.7.0, it had the stream's index instead of the digest.
+"""
 _LENGTH = struct.Struct("<I")
 _PAYLOAD_BYTES = PIECE_BYTES - _PRIORITY.size
 
@@ -42,8 +47,8 @@ def create_empty_slots() -> Array:
 
 def write_slot(slots: Array, record: CursorRecord, slot: range, age: int) -> None:
     """Of the records that compete for `slot`, the one with the highest `age` wins."""
-    priority = _PRIORITY.pack(min(age, 2**32 - 1), record.stream_index)
     data = msgspec.msgpack.encode(record)
+    priority = _PRIORITY.pack(min(age, 2**32 - 1), xxh32_intdigest(data))
     data = _LENGTH.pack(len(data)) + data
     for offset, index in enumerate(slot):
         piece = priority + data[offset * _PAYLOAD_BYTES :][:_PAYLOAD_BYTES]
@@ -55,12 +60,15 @@ def _read_slots(slots: Array) -> list[CursorRecord]:
     for row in np.frombuffer(slots.tobytes(), np.uint8).reshape(PIECE_COUNT, -1):
         if any(priority := row[: _PRIORITY.size].tobytes()):
             pieces[priority] = pieces.get(priority, b"") + row[_PRIORITY.size :].tobytes()
-    return [
-        msgspec.msgpack.decode(
-            data[_LENGTH.size :][: _LENGTH.unpack_from(data)[0]], type=CursorRecord
-        )
-        for data in pieces.values()
-    ]
+    records = []
+    for priority, payload in pieces.items():
+        data = payload[_LENGTH.size :][: _LENGTH.unpack_from(payload)[0]]
+        # The slots of two loaders may overlap, so a record may have lost some of its pieces.
+        with suppress(msgspec.DecodeError):
+            record = msgspec.msgpack.decode(data, type=CursorRecord)
+            if _PRIORITY.unpack(priority)[1] in (xxh32_intdigest(data), record.stream_index):
+                records.append(record)
+    return records
 
 
 def get_table_bytes(memory: Array) -> Array:

@@ -36,6 +36,7 @@ from epochfence.torch.device.mirror import create_state_arrays
 from epochfence.torch.model.buffer_reductions import BufferReductions
 from epochfence.torch.model.buffers import ModelBuffers
 from epochfence.torch.model.extra_state import ExtraState, compute_value_digest
+from epochfence.torch.model.gradient_placeholders import GradientPlaceholders
 from epochfence.torch.model.parameters import ModelParameters, unwrap_model
 from epochfence.torch.optim.containers import ContainerStep, refuse_omitted_containers
 from epochfence.torch.optim.loss_scaling import OVERFLOW_KEY, OVERFLOW_SUMMAND, LossScaling
@@ -125,6 +126,7 @@ class TrainingState:
             n: p for n, p in self.parameters.named.items() if n not in optimized
         }
         self._flags = RequiresGradFlags(trainable)
+        self.placeholders = GradientPlaceholders(trainable)
         self._initial_mask: str | None = None
         flat_optimizers = [step.optimizer for step in self._steps if step.has_flat_state]
         self._extra_state = ExtraState(model, flat_optimizers, self._unowned | self._frozen)
@@ -146,6 +148,7 @@ class TrainingState:
 
         `expected` is a result of `describe_assignable`. Later changes follow the last step.
         """
+        self.placeholders.remove_placeholders()
         is_current = self.buffers.compute_digests(is_saved=True).items() <= expected.items()
         buffers = self.buffers.copy_buffers() if is_current else None
         self.load_objects()
@@ -171,6 +174,9 @@ class TrainingState:
         initial_mask = self.auxiliary.program_values.get(REQUIRES_GRAD_KEY)
         mask = self.auxiliary.requires_grad_mask
         return self._flags.decode_exported_flags(initial_mask, mask) if mask else {}
+
+    def encode_requires_grad(self) -> str:
+        return self._flags.encode_mask()
 
     def load_requires_grad(self) -> None:
         self._flags.load_mask(self.auxiliary.requires_grad_mask)

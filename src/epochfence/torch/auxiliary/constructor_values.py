@@ -36,8 +36,8 @@ class ConstructorValues:
         is_collection = isinstance(override_keys, Iterable) and not isinstance(
             override_keys, str | Mapping
         )
-        self._override_keys = set(override_keys) if is_collection else set()
-        if not is_collection or self._override_keys - known_keys:
+        self.override_keys = set(override_keys) if is_collection else set()
+        if not is_collection or self.override_keys - known_keys:
             raise ConfigurationError(
                 f"override_hyperparameters={override_keys!r}, expected a list of keys from "
                 f"{sorted(known_keys)}"
@@ -108,7 +108,7 @@ class ConstructorValues:
 
     def _is_overridden(self, path: ScalarPath) -> bool:
         keys = {"lr", "initial_lr"} if path.key in ("lr", "initial_lr") else {path.key}
-        return bool(keys & self._override_keys)
+        return bool(keys & self.override_keys)
 
     def report_differences(self) -> None:
         """Log, once, the differences from the saved values, or defer them to the step's end."""

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
-from epochfence.errors import create_unsaved_change_error
+from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.torch.training_state import GRADIENT_DESCRIPTION, TrainingState
 
 
@@ -42,6 +42,11 @@ class Accumulation(Sequence[int]):
         return self._batch_indexes[index]
 
     def __iter__(self) -> Iterator[int]:
+        if self._is_in_prologue and self._state.has_gradients():
+            raise ConfigurationError(
+                "a backward pass ran before the step's first batch, so its share of the update "
+                "would depend on this group's list; add that loss to the loss of every batch"
+            )
         self._end_prologue()
         return iter(self._batch_indexes)
 
@@ -51,17 +56,23 @@ class Accumulation(Sequence[int]):
     def __reduce__(self) -> tuple[object, ...]:
         return tuple, (self._batch_indexes,)
 
+    @property
+    def is_complete(self) -> bool:
+        return self._finished_count == len(self)
+
     def end_batch(self) -> int:
         """Restore the buffers, and return the next batch index, or the last one at the end."""
         self._is_in_prologue = False
         self._state.buffers.load_buffers(self._buffers)
         self._finished_count += 1
-        if self._finished_count == len(self):
+        if self.is_complete:
             self._expected_digests = self._state.buffers.compute_digests()
+            self._state.placeholders.assign_placeholders()
         return self._batch_indexes[min(self._finished_count, len(self) - 1)]
 
     def check_end(self) -> None:
         """Raise if the program has changed after the last batch what only a batch contributes."""
+        self._state.placeholders.remove_placeholders()
         if self._describe_auxiliary_state() != self._auxiliary_state:
             raise create_unsaved_change_error(
                 "param_groups, a scheduler, state= or requires_grad changed after the step began "

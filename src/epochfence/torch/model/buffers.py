@@ -13,7 +13,6 @@ import xxhash
 from torch import Tensor, nn
 
 from epochfence.errors import ConfigurationError, create_unsaved_change_error
-from epochfence.protocol.records import MAX_GROUP_COUNT
 from epochfence.state.memory import Array
 from epochfence.torch.model.buffer_reductions import (
     BufferReductions,
@@ -43,6 +42,8 @@ SUMMED_PREFIX = "summed_buffers."
 DIVISOR_KEY = "divisor_probe"
 MAX_PIECE_BYTES = 4096
 PRIORITY_BYTES = 4
+MAX_PRIORITY = (1 << 8 * PRIORITY_BYTES) - 1
+"""The lowest priority is 1, since 0 marks an unchanged buffer."""
 BUFFERS_KEY = "buffers"
 """Before 0.5.0, it held the unscaled means of all buffers."""
 MAX_SMALL_ELEMENT_COUNT = 1 << 16
@@ -137,7 +138,10 @@ class ModelBuffers:
         self, model: nn.Module, group: int = 0, reductions: BufferReductions | None = None
     ) -> None:
         self.tie_index = group
-        """Of the contributions that change an integer buffer, the lowest index wins."""
+        """Of the contributions that change an integer buffer, the lowest index wins.
+
+        It must be unique among a step's batches, or each piece of the buffer has its own winner.
+        """
         self._model, self._group = model, group
         self._names = self._list_names()
         by_id: dict[int, _Buffer] = {}
@@ -264,8 +268,8 @@ class ModelBuffers:
                 changes[key] = _pack_floats(buffers)
         for key, buffers in self._integer_entries.items():
             if key == INTEGER_BUFFERS_KEY or buffers[0].name in self._sent_large_names:
-                priority = (MAX_GROUP_COUNT - self.tie_index).to_bytes(PRIORITY_BYTES, "big")
-                changes[key] = _pack_integers(buffers, priority)
+                priority = MAX_PRIORITY - self.tie_index % MAX_PRIORITY
+                changes[key] = _pack_integers(buffers, priority.to_bytes(PRIORITY_BYTES, "big"))
         return changes
 
     def _check_digests(self, packed: Array) -> None:
@@ -361,7 +365,7 @@ def _pack_floats(buffers: list[_Buffer]) -> Array:
 def _pack_integers(buffers: list[_Buffer], priority: bytes) -> Array:
     """Return byte strings, of which the all-reduce keeps the largest.
 
-    Each piece of a changed buffer starts with `priority`, so one group supplies all of them.
+    Each piece of a changed buffer starts with `priority`, so one batch supplies all of them.
     """
     piece_bytes = min(MAX_PIECE_BYTES, sum(b.saved.nbytes for b in buffers) // len(buffers))
     pieces = []

@@ -85,6 +85,10 @@ class ModelParameters:
         """Return whether the program has written a parameter, as `load_state_dict` does."""
         return self._versions != [parameter._version for parameter in self.named.values()]
 
+    def list_written_names(self) -> list[str]:
+        pairs = zip(self.named.items(), self._versions, strict=True)
+        return [name for (name, parameter), version in pairs if parameter._version != version]
+
     def _check_identities(self) -> None:
         expected_ids = set(map(id, self.named.values()))
         if _find_parameter_ids(self.model) == expected_ids:

@@ -18,23 +18,31 @@ _SAVED_ATTRIBUTES = ("state", "param_groups", "defaults", "_opt_called")
 
 
 def list_inner_optimizers(optimizer: Optimizer) -> list[Optimizer]:
-    return [value for value in vars(optimizer).values() if isinstance(value, Optimizer)]
+    """Return those in its attributes and in their lists and dicts, through any further wrappers."""
+    optimizers = [optimizer]
+    for each in optimizers:
+        for value in vars(each).values():
+            items = value.values() if isinstance(value, dict) else value
+            for item in items if isinstance(value, dict | list | tuple) else [value]:
+                if isinstance(item, Optimizer) and item not in optimizers:
+                    optimizers.append(item)
+    return optimizers[1:]
 
 
 def _copy_attributes(optimizer: Optimizer, memo: dict[int, Any]) -> Optimizer:
     """`copy.deepcopy` would keep only the state and the groups. The copy has no hooks."""
-    duplicate = memo[id(optimizer)] = object.__new__(type(optimizer))
-    for inner in list_inner_optimizers(optimizer):
-        if id(inner) not in memo:
-            _copy_attributes(inner, memo)
-    for name, value in vars(optimizer).items():
-        if name.endswith("_hooks"):
-            vars(duplicate)[name] = OrderedDict()
-        elif name != "step":  # A scheduler's wrapper, which is bound to `optimizer`.
-            vars(duplicate)[name] = value
-            with suppress(TypeError, AssertionError):  # A process group or an FSDP module.
-                vars(duplicate)[name] = copy.deepcopy(value, memo)
-    return duplicate
+    optimizers = [optimizer, *list_inner_optimizers(optimizer)]
+    duplicates = [object.__new__(type(each)) for each in optimizers]
+    memo.update(zip(map(id, optimizers), duplicates, strict=True))
+    for original, duplicate in zip(optimizers, duplicates, strict=True):
+        for name, value in vars(original).items():
+            if name.endswith("_hooks"):
+                vars(duplicate)[name] = OrderedDict()
+            elif name != "step":  # A scheduler's wrapper, which is bound to `original`.
+                vars(duplicate)[name] = value
+                with suppress(TypeError, AssertionError):  # A process group or an FSDP module.
+                    vars(duplicate)[name] = copy.deepcopy(value, memo)
+    return duplicates[0]
 
 
 def _describe_attribute(value: object, depth: int = MAX_ATTRIBUTE_DEPTH) -> object:

@@ -20,7 +20,7 @@ from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.state.memory import Array
 from epochfence.torch.auxiliary.json_values import format_json
 from epochfence.torch.model.parameters import strip_wrappers
-from epochfence.torch.optim.optimizer_copies import OptimizerCopy
+from epochfence.torch.optim.optimizer_copies import OptimizerCopy, list_inner_optimizers
 from epochfence.torch.optim.optimizer_probe import create_refusal
 from epochfence.torch.optim.state_trees import TreeCodec
 from epochfence.torch.tensors import (
@@ -128,12 +128,15 @@ class _StateDictAccess:
         if entries:
             state["state"] |= entries
         _insert_groups(state, optimizer.state_dict())
-        groups, token = list(optimizer.param_groups), _is_restoring.set(True)
+        # Schedulers and the loop hold these objects, and a wrapper shares them with its members.
+        owners = [optimizer, *list_inner_optimizers(optimizer)]
+        groups, token = [list(each.param_groups) for each in owners], _is_restoring.set(True)
         try:
             optimizer.load_state_dict(state)
         finally:
             _is_restoring.reset(token)
-            optimizer.param_groups[:] = groups  # Schedulers and the loop hold these objects.
+            for owner, owned_groups in zip(owners, groups, strict=True):
+                owner.param_groups[:] = owned_groups
         for path, tensor in self.read_state()[1].items():
             if path in tensors and tensor.dtype != tensors[path].dtype:
                 tensor.data = tensors[path]
@@ -328,13 +331,20 @@ def _compare_continuations(
     # A flag of the first step may only guard a lazy initialization, which the next step shows.
     flags = {n for n in lost - changes[-1] if type(getattr(trial.optimizer, n)) is bool}
     if lost == flags:
+        # As a scheduler does. Loading may have detached these groups from those that a step reads.
+        for group in (*trial.optimizer.param_groups, *resumed.optimizer.param_groups):
+            if type(group.get("lr")) is float:
+                group["lr"] /= 2
         trial.run_step(TRIAL_STEP_COUNT)
         resumed.run_step(TRIAL_STEP_COUNT)
         pairs = zip(trial.parameters.values(), resumed.parameters.values(), strict=True)
         if all(_has_equal_bytes(*map(get_local_tensor, pair)) for pair in pairs):
             return
     if not lost:
-        raise ConfigurationError("a copy that has loaded its state_dict() computes another step")
+        raise ConfigurationError(
+            "a copy that has loaded its state_dict() computes another step, or ignores a new rate "
+            "in param_groups; keep any inner optimizer in an attribute, a list or a dict"
+        )
     name = min(lost - flags or lost)
     raise ConfigurationError(
         f"its step changes attribute {name!r}, which is not in its state_dict()"

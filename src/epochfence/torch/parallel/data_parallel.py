@@ -3,12 +3,13 @@
 import re
 import sys
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING
 
 import torch.distributed
 from torch import nn
 
 from epochfence.errors import ConfigurationError
+from epochfence.torch.parallel.deferred_reductions import list_parameter_groups
 
 if TYPE_CHECKING:
     from torch.distributed.device_mesh import DeviceMesh
@@ -68,9 +69,8 @@ def _find_averaging_ranks(model: nn.Module) -> set[tuple[int, ...]]:
             rank_sets.add(tuple(sorted(ranks)))
         elif fsdp and isinstance(module, fsdp.FSDPModule):
             # A DTensor does not tell the mesh dimensions of FSDP from the tensor-parallel ones.
-            state: Any = module._get_fsdp_state()
-            groups = getattr(state, "_fsdp_param_groups", None) or [state._fsdp_param_group]
-            rank_sets.update(_find_data_ranks(group.mesh_info.mesh) for group in groups if group)
+            groups = list_parameter_groups(module)
+            rank_sets.update(_find_data_ranks(group.mesh_info.mesh) for group in groups)
     return rank_sets
 
 
