@@ -414,6 +414,13 @@ class StepDriver:
             command = create_warmup_command(gather.request_id, self.step, warmup)
             self._context.broadcast_command(replace(command, is_check=True, probed_group=group))
 
+    @property
+    def _is_first_warmup_due(self) -> bool:
+        """A process's first computation may round differently, as before DDP orders its buckets."""
+        context, schedule = self._context, self._schedule
+        are_bits_compared = schedule.is_reproducible or schedule.audit_interval > 0
+        return are_bits_compared and not (context.has_computed or context.has_warmup_check)
+
     def _complete_gradient(self, batch_list: tuple[int, ...]) -> bool:
         """Return whether the last computation that `batch_list` needs has been requested."""
         gradient = self._gradient if self._gradient and self._gradient.step == self.step else None
@@ -435,6 +442,8 @@ class StepDriver:
             return False
         if self._probed_group is not None and not is_continued:
             self._start_probe(self._probed_group)
+        elif self._is_first_warmup_due:
+            self._start_probe(self._context.group)
         self._gradient = self._start_compute(
             self.step, batch_list, gradient if is_continued else None
         )
