@@ -2,6 +2,7 @@
 
 import collections
 import enum
+import types
 
 import numpy as np
 import pytest
@@ -281,3 +282,25 @@ def test_write_outside_the_update_is_refused(modify_state):
     modify_state(member.optimizer.state[member.model[0].weight])
     with pytest.raises(ConfigurationError, match=r"optimizer\.state was modified"):
         member.state.check_unmodified()
+
+
+def test_wrapper_whose_load_detaches_its_groups_is_refused():
+    class HiddenMember(optim.Optimizer):
+        def __init__(self, parameters):
+            self.holder = types.SimpleNamespace(member=optim.SGD(parameters, 0.1, momentum=0.9))
+            super().__init__(self.holder.member.param_groups, {})
+            del self.state
+
+        def step(self):
+            self.holder.member.step()
+
+        def state_dict(self):
+            return self.holder.member.state_dict()
+
+        def load_state_dict(self, state):
+            self.holder.member.load_state_dict(state)
+            self.param_groups = list(self.holder.member.param_groups)
+
+    model = nn.Linear(3, 3)
+    with pytest.raises(ConfigurationError, match="ignores a new rate in param_groups"):
+        LocalMember((model, HiddenMember(model.parameters()), None))

@@ -249,3 +249,18 @@ def test_numpy_loader_compares_tensors_by_value():
     assert [loader.load_batch(index)[0].tolist() for index in (80, 70)] == [[160, 162], [140, 142]]
     compute_digest = ItemHandler().compute_digest
     assert compute_digest([torch.zeros(2)]) != compute_digest([torch.ones(2)])
+
+
+@pytest.mark.parametrize("second_slot", [range(8), range(4), range(4, 8)])
+@pytest.mark.parametrize("second_age", [16, 17])
+def test_cursors_of_two_loaders_are_not_spliced(second_slot, second_age):
+    first, second = (
+        table.CursorRecord(key, 0, 16, 0, 0, random.Random(key).randbytes(size))
+        for key, size in ((1, 900), (2, 400))
+    )
+    slots, memory = table.create_empty_slots(), np.zeros(4096, np.uint8)
+    table.write_slot(slots, first, range(8), 16)
+    table.write_slot(slots, second, second_slot, second_age)
+    table.apply_cursors(memory, slots)
+    assert set(table.read_table(memory).values()) <= {first, second}
+    assert second_age == 16 or second in table.read_table(memory).values()
