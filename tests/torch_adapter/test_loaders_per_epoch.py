@@ -1,10 +1,11 @@
 """Loops that call `iter_batches` once per epoch."""
 
 import multiprocessing
+from contextlib import nullcontext
 
 import pytest
 import torch
-from torch.utils.data import DataLoader, IterableDataset, WeightedRandomSampler
+from torch.utils.data import DataLoader, DistributedSampler, IterableDataset, WeightedRandomSampler
 from torch_adapter.test_replica import cluster as cluster
 from torch_adapter.test_stream_verification import Stream, create_replica
 
@@ -187,3 +188,39 @@ def test_persistent_workers_leave_the_programs_epoch_and_generator():
             assert sampler.current_epoch == epoch
             draws.add(torch.rand((), generator=sampler.generator).item())
     assert len(draws) == 3
+
+
+class ForwardingSampler(list):
+    def __init__(self, inner):
+        super().__init__([0])
+        self.parts = {"inner": inner}
+
+    def set_epoch(self, epoch):
+        self.parts["inner"].set_epoch(epoch)
+
+
+def test_persistent_workers_leave_the_epoch_of_a_wrapped_sampler():
+    dataset, inner = [0], DistributedSampler([0], 1, 0)
+    with create_replica() as replica:
+        options = {"num_workers": 1, "persistent_workers": True}
+        loader = replica.create_loader(dataset, sampler=ForwardingSampler(inner), **options)
+        for epoch in range(3):
+            loader.source.set_epoch(epoch)
+            dataset[0] = epoch  # Only a new worker would see this.
+            assert train_epoch(replica, loader, epoch + 1) == [0]
+            assert inner.epoch == epoch
+
+
+@pytest.mark.parametrize("is_mutable", [None, False])
+def test_epoch_that_a_copy_shares_needs_a_declaration(is_mutable):
+    class ClosureSampler(list):
+        def set_epoch(self, epoch):
+            inner.set_epoch(epoch)
+
+    sampler, inner = ClosureSampler([0]), DistributedSampler([0], 1, 0)
+    sampler.is_mutable = is_mutable
+    refusal = pytest.raises(ConfigurationError, match="is_mutable = False if only its epoch")
+    with create_replica() as replica, refusal if is_mutable is None else nullcontext():
+        loader = replica.create_loader([0], sampler=sampler, num_workers=1, persistent_workers=True)
+        sampler.set_epoch(1)
+        assert (train_epoch(replica, loader, 1), inner.epoch) == ([0], 1)

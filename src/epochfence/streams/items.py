@@ -50,6 +50,10 @@ class ItemHandler:
         if set_epoch := getattr(stream, "set_epoch", None):
             set_epoch(pass_index)
 
+    def list_generators(self, stream: Any) -> list[Any]:
+        """Return those that `prepare_pass` seeds. Each has `get_state` and `manual_seed`."""
+        return []
+
     def create_copier(self) -> Callable[[Any], Any]:
         """Return a function for the consecutive items of a stream, which may refill one object."""
         return copy.deepcopy

@@ -15,7 +15,7 @@ from epochfence.protocol.stream_affinity import STREAM_COUNT_INPUT
 from epochfence.state.memory import Array
 from epochfence.streams import stream_set, table
 from epochfence.streams.items import ItemHandler
-from epochfence.streams.reader import StreamSettings, run_trial
+from epochfence.streams.reader import StreamSettings, choose_seeds, run_trial
 
 
 class StreamLoader:
@@ -47,6 +47,7 @@ class StreamLoader:
         settings = StreamSettings(
             create_stream, total_count, seed, ItemHandler(), batch_size, shuffle_window
         )
+        settings = choose_seeds(settings)
         first_items, template = run_trial(settings)
         digest = stream_set.describe_order(settings, first_items)
         self._inputs = {"sample_order": digest, "batch_size": batch_size, "stream_seed": seed}

@@ -2,8 +2,8 @@
 
 from collections import deque
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
-from itertools import islice
+from dataclasses import dataclass, replace
+from itertools import chain, islice
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -23,7 +23,7 @@ class Cursor(NamedTuple):
     part_index: int
     pass_index: int
     digest: int
-    """It covers the items that follow, and so reveals changed data and a lossy resume."""
+    """It covers the block that follows, and so reveals changed data and a lossy resume."""
     state: bytes
 
 
@@ -47,6 +47,10 @@ class StreamSettings:
     """The ranks that share a stream, each of which takes every `stride`-th part."""
     allows_other_data: bool = False
     """The streams may have other items than the job has read."""
+    has_common_seed: bool = False
+    """All streams begin a pass with equal generators, from which they may draw their partition."""
+    own_generator_indexes: frozenset[int] = frozenset()
+    """The entries of `list_generators` that the program has seeded differently for each stream."""
 
     @property
     def block_part_count(self) -> int:
@@ -74,6 +78,7 @@ class StreamReader:
         self._seed = settings.seed
         if settings.stream_count > 1:
             self._seed = derive_seed("stream", settings.seed, index)
+        self._pass_seed = settings.seed if settings.has_common_seed else self._seed
         self._copy_item = self._handler.create_copier()
         self._stream: Any = None
         self._iterator: Iterator[Any] | None = None
@@ -92,8 +97,8 @@ class StreamReader:
     def find_cursor(self, part_index: int) -> Cursor | None:
         return max((c for c in self._cursors if c.part_index <= part_index), default=None)
 
-    def _open_pass(self, pass_index: int, state: bytes | None = None) -> Iterator[Any]:
-        self._handler.seed_generators(derive_seed("create", self._seed, pass_index))
+    def create_stream(self, pass_index: int) -> Any:
+        self._handler.seed_generators(derive_seed("create", self._pass_seed, pass_index))
         stream = self._settings.create_stream(self._index, self._settings.stream_count)
         if not (has_state(stream) and hasattr(stream, "__iter__")):
             raise ConfigurationError(
@@ -106,12 +111,27 @@ class StreamReader:
                 "would skip samples; pass buffer_size=1 to shuffle(), and shuffle_window= to the "
                 "loader"
             )
-        self._handler.prepare_pass(stream, self._seed, pass_index)
+        return stream
+
+    def _open_pass(self, pass_index: int, state: bytes | None = None) -> Iterator[Any]:
+        stream = self.create_stream(pass_index)
+        self._handler.prepare_pass(stream, self._pass_seed, pass_index)
+        for index, generator in enumerate(self._handler.list_generators(stream)):
+            if index in self._settings.own_generator_indexes:
+                generator.manual_seed(derive_seed("pass", self._seed, pass_index))
         if state is not None:
             stream.load_state_dict(self._handler.decode_state(state))
         self._stream, self._pass_index = stream, pass_index
         iterator: Iterator[Any] = iter(stream)
-        return iterator
+        is_common_start = self._settings.has_common_seed and state is None
+        return self._iter_new_pass(iterator, pass_index) if is_common_start else iterator
+
+    def _iter_new_pass(self, iterator: Iterator[Any], pass_index: int) -> Iterator[Any]:
+        """An `__iter__` that yields runs its first lines, such as a shuffle, in the first read."""
+        self._handler.seed_generators(derive_seed("first read", self._pass_seed, pass_index))
+        first_items = list(islice(iterator, 1))
+        self._handler.seed_generators(derive_seed("later reads", self._seed, pass_index))
+        yield from chain(first_items, iterator)
 
     def _read_block(self, iterator: Iterator[Any], *, is_copied: bool) -> Iterator[Any]:
         """Read the block at `_next_part`, and return the iterator that continues after it."""
@@ -142,14 +162,16 @@ class StreamReader:
         return iterator
 
     def _compute_digest(self, block: list[Any]) -> int:
-        return int(self._handler.compute_digest(block[: self._settings.part_size])[:8], 16)
+        return int(self._handler.compute_digest(block)[:8], 16)
 
     def _resume_stream(self, cursor: Cursor) -> Iterator[Any]:
         self._next_part = cursor.part_index
         iterator = self._read_block(
             self._open_pass(cursor.pass_index, cursor.state), is_copied=True
         )
-        if self._compute_digest(self._block) != cursor.digest:
+        # Before 0.7.0, a cursor's digest covered only the block's first part.
+        prefixes = self._block, self._block[: self._settings.part_size]
+        if cursor.digest not in map(self._compute_digest, prefixes):
             self._cursors.clear()
             raise CursorMismatchError(cursor)
         return iterator
@@ -191,11 +213,28 @@ class StreamReader:
         return self._block[offset * settings.part_size :][: settings.part_size]
 
 
+def choose_seeds(settings: StreamSettings) -> StreamSettings:
+    """Return `settings` with a common seed, unless only their seeds make the streams differ."""
+    if settings.stream_count == 1:
+        return settings
+    handler, common = settings.handler, replace(settings, has_common_seed=True)
+    with handler.isolate_iteration():
+        first, second = (
+            [handler.compute_digest([each.get_state()]) for each in handler.list_generators(stream)]
+            for stream in (StreamReader(common, index).create_stream(0) for index in range(2))
+        )
+    own_indexes = (i for i, pair in enumerate(zip(first, second, strict=False)) if len({*pair}) > 1)
+    common = replace(common, own_generator_indexes=frozenset(own_indexes))
+    readers = [StreamReader(replace(common, part_size=1, shuffle_window=0), i) for i in range(2)]
+    for index in range(TRIAL_PART_COUNT):
+        if len({handler.compute_digest(reader.read_part(index)) for reader in readers}) > 1:
+            return common
+    return settings
+
+
 def run_trial(settings: StreamSettings) -> tuple[list[Any], bytes]:
     """Return the first items of stream 0 and a state of it. Raises unless it resumes exactly."""
-    trial = StreamSettings(
-        settings.create_stream, settings.stream_count, settings.seed, settings.handler
-    )
+    trial = replace(settings, part_size=1, shuffle_window=0, stride=1)
     digest, reader = settings.handler.compute_digest, StreamReader(trial, 0)
     items = [reader.read_part(index)[0] for index in range(TRIAL_PART_COUNT)]
     cursor = reader.find_cursor(CURSOR_INTERVAL)

@@ -4,7 +4,7 @@ import logging
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import AbstractContextManager, nullcontext, suppress
+from contextlib import AbstractContextManager, suppress
 from functools import partial
 from itertools import cycle
 from typing import Any, NamedTuple
@@ -21,7 +21,7 @@ from epochfence.torch.data.loader_options import is_stream
 from epochfence.torch.data.loader_workers import LoaderIterator, share_batch
 from epochfence.torch.data.sampling import SampleOrder
 from epochfence.torch.data.sequential_source import MAX_STEP_PARTS, SequentialSource
-from epochfence.torch.data.source_digest import compute_source_digest
+from epochfence.torch.data.source_digest import compute_first_pass_digest, compute_source_digest
 from epochfence.torch.determinism import derive_seed, seed_generators
 
 logger = logging.getLogger(__name__)
@@ -281,6 +281,10 @@ class BatchLoader:
         """Raise only for `batch_index` itself, since the service blames the batch in progress."""
         is_retry, forecast = False, [i for i in forecast if i not in self._suspects]
         while True:
+            if self._iterator is None:
+                if source := self._batches.source or self._batches.streams:
+                    source.close()
+                self._worker_digest = self._compute_worker_digest()
             try:
                 return self._seek_and_fetch_batch(batch_index, forecast)
             except BaseException as error:
@@ -315,9 +319,6 @@ class BatchLoader:
         sampler.upcoming = [request, *forecast]
         sampler.loaded = {i: batch for i, batch in sampler.loaded.items() if i in sampler.upcoming}
         if self._iterator is None:
-            if source := self._batches.source or self._batches.streams:
-                source.close()
-            self._worker_digest = self._compute_worker_digest()
             self._iterator = LoaderIterator(self._loader)
         while request not in sampler.loaded:
             batch, pass_starts, digests, cursors = self._iterator.fetch_next()
@@ -341,9 +342,11 @@ class BatchLoader:
             or (has_workers and is_stream(self.dataset))
         ):
             return "constant"
-        # A call of `set_epoch` must not restart persistent workers.
-        with source.reset_epoch() if source and has_workers else nullcontext():
-            return compute_source_digest(self.source, SOURCE_DIGEST_CPU_SECONDS)
+        if source and has_workers:  # A call of `set_epoch` must not restart persistent workers.
+            return compute_first_pass_digest(
+                self.source, self.order.seed, SOURCE_DIGEST_CPU_SECONDS
+            )
+        return compute_source_digest(self.source, SOURCE_DIGEST_CPU_SECONDS)
 
     def _has_temporary_workers(self) -> bool:
         return self._loader.num_workers > 0 and not self._has_persistent_workers

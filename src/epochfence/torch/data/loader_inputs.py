@@ -124,8 +124,12 @@ def _check_export_offset(export: ExportInfo, first_batch_index: int) -> None:
 def _check_continuation(previous: SampleOrder, order: SampleOrder) -> None:
     if order.first_batch_index != previous.first_batch_index:
         return
-    for name in ("batch_size", "shuffle"):
-        value, expected = order.describe_inputs()[name], previous.describe_inputs()[name]
+    values, expected_values = (
+        each.describe_inputs() | {"shuffle_window": each.shuffle_window}
+        for each in (order, previous)
+    )
+    for name in ("batch_size", "shuffle", "micro_batch_size", "stream_count", "shuffle_window"):
+        value, expected = values.get(name), expected_values.get(name)
         if name == "batch_size" and (order.micro_batch_count or previous.micro_batch_count):
             name = "batch_size*micro_batch_count"
         if value != expected:

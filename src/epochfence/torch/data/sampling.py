@@ -1,6 +1,6 @@
 """Maps a global batch index to sample indexes, with no state and no table."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -59,6 +59,8 @@ class SampleOrder:
     """Of the first items of a sampler or a stream, which then decides the order."""
     stream_count: int = 0
     """Of one data-parallel rank's stateful streams."""
+    shuffle_window: int = field(default=0, repr=False)
+    """`source_digest` covers it. The state has a digest of this order's `repr`."""
 
     def describe_inputs(self) -> dict[str, int | str]:
         """Return what determines the samples of a batch, apart from the job's seed."""
@@ -70,6 +72,8 @@ class SampleOrder:
             "data_parallel_size": self.data_parallel_size,
             **({"sample_order": self.source_digest} if self.source_digest else {}),
             **({STREAM_COUNT_INPUT: self.stream_count} if self.stream_count else {}),
+            # A stream's shuffle windows and seeds are aligned with its micro-batches.
+            **({"micro_batch_size": self.batch_size} if self.stream_count else {}),
         }
 
     def list_parts(self, batch_index: int) -> range:

@@ -56,20 +56,13 @@ def _list_samplers(source: Iterable[Any]) -> tuple[Any, Any]:
     return source, getattr(source, "sampler", None)
 
 
-@contextmanager
-def _preserve_samplers(source: Iterable[Any]) -> Iterator[None]:
-    """Undo what `_start_pass` assigns, since the program may read its sampler's epoch."""
-    samplers = _list_samplers(source)
-    attributes = [(vars(s), dict(vars(s))) for s in samplers if hasattr(s, "__dict__")]
-    generators = (getattr(sampler, "generator", None) for sampler in samplers)
-    states = [(each, each.get_state()) for each in generators if isinstance(each, torch.Generator)]
-    try:
-        yield
-    finally:
-        for current, previous in attributes:
-            current.update(previous)
-        for generator, state in states:
-            generator.set_state(state)
+def list_generators(source: Iterable[Any]) -> list[torch.Generator]:
+    generators = (getattr(each, "generator", None) for each in _list_samplers(source))
+    return [each for each in generators if isinstance(each, torch.Generator)]
+
+
+def has_epoch(source: Iterable[Any]) -> bool:
+    return any(hasattr(each, "set_epoch") for each in _list_samplers(source))
 
 
 def prepare_pass(source: Iterable[Any], seed: int, pass_index: int) -> None:
@@ -77,8 +70,8 @@ def prepare_pass(source: Iterable[Any], seed: int, pass_index: int) -> None:
     for each in _list_samplers(source):
         if set_epoch := getattr(each, "set_epoch", None):
             set_epoch(pass_index)
-        if isinstance(generator := getattr(each, "generator", None), torch.Generator):
-            generator.manual_seed(seed)
+    for generator in list_generators(source):
+        generator.manual_seed(seed)
 
 
 def _start_pass(source: Iterable[Any], seed: int, pass_index: int) -> Iterator[Any]:
@@ -123,13 +116,6 @@ class SequentialSource:
     def close(self) -> None:
         """Call this before a fork, whose child would share the offsets of open files."""
         self._iterator, self._new_digests = None, {}
-
-    @contextmanager
-    def reset_epoch(self) -> Iterator[None]:
-        """Temporarily give the source the epoch and the generator state of its first pass."""
-        with _preserve_samplers(self._source), isolate_iteration():
-            prepare_pass(self._source, self._seed, 0)
-            yield
 
     def discard_parts(self) -> None:
         self._recent = {}

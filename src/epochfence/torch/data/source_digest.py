@@ -1,12 +1,13 @@
 """Detects whether the program has changed a sampler or stream, or a variable that it reads."""
 
+import copy
 import inspect
 import math
 import pickle
 import random
 import time
-from collections.abc import Iterator
-from contextlib import suppress
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack, suppress
 from types import CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
@@ -14,9 +15,17 @@ import numpy as np
 import xxhash
 from torch import Tensor
 
+from epochfence.errors import ConfigurationError
 from epochfence.system.program_sources import is_program_module
+from epochfence.torch.data.sequential_source import (
+    has_epoch,
+    isolate_iteration,
+    list_generators,
+    prepare_pass,
+)
 from epochfence.torch.tensors import read_array
 
+MAX_COPIED_BYTES = 64 << 20
 _SEEDED_GENERATOR_IDS = {id(vars(random)["_inst"]), id(np.random.mtrand._rand)}
 """The loader sets their states for each pass and batch."""
 
@@ -43,8 +52,14 @@ def _list_inputs(function: FunctionType) -> list[object]:
 class _SourcePickler(pickle.Pickler):
     """Also serializes the variables that the program's code reads. Nothing loads the result."""
 
+    large_arrays: dict[int, object]
+    """By id, the arrays that a copy of the serialized value should share with it."""
+
     def reducer_override(self, value: Any) -> Any:
         state: object
+        is_large = isinstance(value, np.ndarray | Tensor) and value.nbytes > MAX_COPIED_BYTES
+        if is_large or isinstance(value, np.memmap):
+            self.large_arrays[id(value)] = value
         if isinstance(value, FunctionType | type) and is_program_module(value.__module__):
             if isinstance(value, type):
                 members = vars(value).items()
@@ -74,7 +89,9 @@ class _SourcePickler(pickle.Pickler):
         return object, (), state
 
 
-def compute_source_digest(value: object, cpu_seconds: float = math.inf) -> int | None:
+def compute_source_digest(
+    value: object, cpu_seconds: float = math.inf, large_arrays: dict[int, object] | None = None
+) -> int | None:
     """Return a digest that is valid in this process, or None if serializing fails or times out."""
     hasher, deadline = xxhash.xxh3_128(), time.thread_time() + cpu_seconds
 
@@ -84,6 +101,36 @@ def compute_source_digest(value: object, cpu_seconds: float = math.inf) -> int |
         hasher.update(data)
 
     with suppress(Exception):  # A `__reduce__` method may raise any type.
-        _SourcePickler(SimpleNamespace(write=hash_bytes), protocol=5).dump(value)
+        pickler = _SourcePickler(SimpleNamespace(write=hash_bytes), protocol=5)
+        pickler.large_arrays = {} if large_arrays is None else large_arrays
+        pickler.dump(value)
         return hasher.intdigest()
     return None
+
+
+def compute_first_pass_digest(source: Iterable[Any], seed: int, cpu_seconds: float) -> int | None:
+    """Like `compute_source_digest`, but independent of the sampler's epoch and its generators.
+
+    Only a copy gets another epoch, since `set_epoch` may pass it on to any object.
+    """
+    large_arrays: dict[int, object] = {}
+    expected, duplicate = None, source
+    if has_epoch(source):
+        if (expected := compute_source_digest(source, cpu_seconds, large_arrays)) is None:
+            return None
+        try:
+            duplicate = copy.deepcopy(source, large_arrays)
+        except Exception:  # A `__deepcopy__` method may raise any type.
+            return None
+    with ExitStack() as restorations, isolate_iteration():
+        for generator in list_generators(duplicate):
+            restorations.callback(generator.set_state, generator.get_state())
+        prepare_pass(duplicate, seed, 0)
+        digest = compute_source_digest(duplicate, cpu_seconds)
+    if expected is not None and compute_source_digest(source) != expected:
+        raise ConfigurationError(
+            f"set_epoch() of a copy of the {type(source).__name__} changed a global or a closure, "
+            "so the loader cannot test that sampler for changes; pass persistent_workers=False, "
+            "or set its attribute is_mutable = False if only its epoch changes"
+        )
+    return digest

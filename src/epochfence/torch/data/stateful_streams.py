@@ -14,13 +14,14 @@ from epochfence.errors import ConfigurationError
 from epochfence.state.memory import Array
 from epochfence.streams import stream_set
 from epochfence.streams.items import ItemHandler
-from epochfence.streams.reader import StreamSettings, has_state, run_trial
+from epochfence.streams.reader import StreamSettings, choose_seeds, has_state, run_trial
 from epochfence.streams.stream_set import CursorExchange, StreamLayout, StreamSet
 from epochfence.torch.data.item_copies import StreamItemCopier
 from epochfence.torch.data.sampling import SampleOrder
 from epochfence.torch.data.sequential_source import (
     DIGEST_ITEM_COUNT,
     isolate_iteration,
+    list_generators,
     prepare_pass,
 )
 from epochfence.torch.determinism import seed_generators
@@ -28,6 +29,10 @@ from epochfence.torch.model.extra_state import compute_value_digest
 
 logger = logging.getLogger(__name__)
 CURSORS_KEY = "stream_cursors"
+
+
+def _list_sources(stream: Any) -> list[Any]:
+    return [stream.dataset, stream] if isinstance(stream, torch.utils.data.DataLoader) else [stream]
 
 
 class TensorItemHandler(ItemHandler):
@@ -38,9 +43,11 @@ class TensorItemHandler(ItemHandler):
         return isolate_iteration()
 
     def prepare_pass(self, stream: Any, seed: int, pass_index: int) -> None:
-        if isinstance(stream, torch.utils.data.DataLoader):
-            prepare_pass(stream.dataset, seed, pass_index)  # type: ignore[arg-type]
-        prepare_pass(stream, seed, pass_index)
+        for source in _list_sources(stream):
+            prepare_pass(source, seed, pass_index)
+
+    def list_generators(self, stream: Any) -> list[Any]:
+        return [each for source in _list_sources(stream) for each in list_generators(source)]
 
     def create_copier(self) -> Callable[[Any], Any]:
         return StreamItemCopier().copy_next_item
@@ -84,12 +91,16 @@ def open_streams(
         shuffle_window,
         allows_other_data=allows_other_data,
     )
+    settings = choose_seeds(settings)
     first_items, template = run_trial(settings)
     digest = stream_set.describe_order(settings, first_items)
     layout = StreamLayout(stream_count, order.data_parallel_size, order.micro_batch_count or 1)
     streams = StreamSet(settings, layout)
     exchange = CursorExchange(streams, digest, template, get_table)
-    return replace(order, source_digest=digest, stream_count=stream_count), streams, exchange
+    order = replace(
+        order, source_digest=digest, stream_count=stream_count, shuffle_window=shuffle_window
+    )
+    return order, streams, exchange
 
 
 def open_shared_stream(

@@ -1,0 +1,155 @@
+"""Neither the loader's seeds nor its options make stateful streams repeat or skip samples."""
+
+import numpy as np
+import pytest
+import torch
+from torch_adapter.test_loader import create_loader
+from torch_adapter.test_replica import cluster as cluster
+from torch_adapter.test_stateful_streams import CountingStream, train_steps
+from torch_adapter.test_stream_verification import create_replica
+
+from epochfence import ConfigurationError, RefusedError, StreamLoader
+
+SAMPLE_COUNT, STREAM_COUNT, BATCH_SIZE = 240, 4, 6
+PASS_BATCH_COUNT = SAMPLE_COUNT // BATCH_SIZE
+
+
+class ShuffledShard(CountingStream):
+    """Shuffles all samples and keeps every `count`-th one, as a DistributedSampler does."""
+
+    def __iter__(self):
+        order = self.create_order()[self.index :: self.count]
+        while self.position < len(order):
+            self.position += 1
+            yield int(order[self.position - 1])
+
+
+class GeneratorShard(ShuffledShard):
+    def __init__(self, index, count):
+        super().__init__(index, count)
+        self.generator = torch.Generator().manual_seed(1234)
+
+    def create_order(self):
+        return torch.randperm(SAMPLE_COUNT, generator=self.generator)
+
+
+class ConstructorShard(ShuffledShard):
+    def __init__(self, index, count):
+        super().__init__(index, count)
+        self.order = np.random.permutation(SAMPLE_COUNT)
+
+    def create_order(self):
+        return self.order
+
+
+class FirstReadShard(ShuffledShard):
+    seed = None
+
+    def create_order(self):
+        self.seed = self.seed or np.random.randint(1, 2**31)
+        return np.random.RandomState(self.seed).permutation(SAMPLE_COUNT)
+
+    def state_dict(self):
+        return {"position": self.position, "seed": self.seed}
+
+    def load_state_dict(self, state):
+        vars(self).update(state)
+
+
+@pytest.mark.parametrize(
+    ("stream_type", "create"),
+    [
+        *((each, create_loader) for each in (GeneratorShard, ConstructorShard, FirstReadShard)),
+        *((each, StreamLoader) for each in (ConstructorShard, FirstReadShard)),
+    ],
+)
+def test_streams_that_draw_their_partition_have_each_sample_once_per_pass(stream_type, create):
+    loader = create(stream_type, BATCH_SIZE, stream_count=STREAM_COUNT)
+    passes = [
+        [int(sample) for i in range(PASS_BATCH_COUNT) for sample in loader.load_batch(start + i)]
+        for start in (0, PASS_BATCH_COUNT, 2 * PASS_BATCH_COUNT)
+    ]
+    assert [sorted(each) for each in passes] == [list(range(SAMPLE_COUNT))] * 3
+    assert passes[0] != passes[1] != passes[2]
+
+
+class NoiseStream(CountingStream):
+    """Yields its tag, and a number from `generator`."""
+
+    def __init__(self, tag, seed):
+        super().__init__()
+        self.tag, self.generator = (
+            tag,
+            None if seed is None else torch.Generator().manual_seed(seed),
+        )
+
+    def __iter__(self):
+        noise = None if self.generator is None else torch.rand(100, generator=self.generator)
+        for position in super().__iter__():
+            yield self.tag, (torch.rand(()) if noise is None else noise[position]).item()
+
+
+@pytest.mark.parametrize(
+    "create_stream",
+    [
+        lambda index, _: NoiseStream(index, seed=index),
+        lambda index, _: NoiseStream(index, seed=None),
+        lambda *_: NoiseStream(0, seed=0),
+    ],
+    ids=["own_generators", "global_generator", "equal_streams"],
+)
+def test_streams_keep_independent_random_numbers(create_stream):
+    loader = create_loader(create_stream, 4, stream_count=3)
+    numbers = [number for index in range(6) for number in loader.load_batch(index)[1][1:].tolist()]
+    assert len(set(numbers)) == len(numbers)
+
+
+def train_loaders(*loaders):
+    """Each of `loaders` is a final step, a batch size and further options."""
+    with create_replica() as replica:
+        for final_step, batch_size, options in loaders:
+            options = {"stream_count": 2, "shuffle_window": 12, **options}
+            loader = replica.create_loader(CountingStream, batch_size, **options)
+            for _ in replica.iter_batches(loader, final_step):
+                replica.submit_gradients()
+
+
+def test_resume_with_other_micro_batches_is_refused(cluster):
+    train_loaders((3, 8, {}))
+    with pytest.raises(RefusedError, match="micro_batch_size"):
+        train_loaders((6, 4, {"micro_batch_count": 2}))
+    train_loaders((6, 8, {"micro_batch_count": 1}))
+
+
+@pytest.mark.parametrize(
+    ("name", "batch_size", "options"),
+    [
+        ("micro_batch_size", 4, {"micro_batch_count": 2}),
+        ("stream_count", 8, {"stream_count": 3}),
+        ("shuffle_window", 8, {"shuffle_window": 24}),
+    ],
+)
+def test_later_loader_with_another_order_is_refused(cluster, name, batch_size, options):
+    with pytest.raises(ConfigurationError, match=f"previous loader of its dataset has {name}="):
+        train_loaders((3, 8, {}), (6, batch_size, {**options, "allow_partial_pass": True}))
+
+
+@pytest.mark.parametrize(
+    "shuffle_window",
+    [8, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="docs/known-issues.md"))],
+)
+def test_resume_that_goes_wrong_after_its_first_batch_skips_nothing(cluster, shuffle_window):
+    class LateLossStream(CountingStream):
+        lost_position = None
+
+        def __iter__(self):
+            return (item for item in super().__iter__() if item != self.lost_position)
+
+        def load_state_dict(self, state):
+            self.position = state["position"]
+            self.lost_position = self.position + 3 if self.position > 100 else None
+
+    options = {"stream_count": 1, "shuffle_window": shuffle_window}
+    items = train_steps(LateLossStream, 70, **options)[0]
+    items |= train_steps(LateLossStream, 80, **options)[0]
+    assert sorted(item for batch in items.values() for item in batch) == list(range(160))
