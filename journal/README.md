@@ -352,12 +352,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### PyTorch and data loading
 
-- [`count_consumed_samples` counted a batch sampler's batches](batch-sampler-sample-count.md)
-- [`examples/plot_loss.py` crashed after its job](plot-loss-example-crashed.md)
-- [`on_saved` could change a gradient that was already submitted](on-saved-overwrites-gradient.md)
-- [`override_hyperparameters` was repeated or ignored](override-repeated-or-ignored.md)
-- [`zero_grad()` before `accumulate` dropped all micro-batches but the last](zero-grad-before-accumulate-dropped-micro-batches.md)
-- [`zero_grad(set_to_none=False)` had no effect](zero-gradients-were-dropped.md)
+- [A "first" buffer was spliced from several batches](list-spliced-integer-buffer.md)
+- [A GradScaler stalled the job](loss-scale-stalls.md)
 - [A `BatchSampler` as `sampler` crashed the loader](unbatched-loader-getitems.md)
 - [A bit that flipped in a stored gradient was saved](corrupt-gradient-saved.md)
 - [A changed buffer with an infinity stalled the job](infinite-buffer-stalls.md)
@@ -366,10 +362,11 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A dataset that grew was trained on its first length](dataset-length-change-ignored.md)
 - [A failure in the last steps skipped batches](gaps-in-the-last-batches.md)
 - [A finished job left hundreds of good batches pending](rejected-batches-left-pending.md)
-- [A GradScaler stalled the job](loss-scale-stalls.md)
 - [A late verification released the next gradient](late-verification-released-next-gradient.md)
 - [A learner ended its loop on a fork's step with the parent's job id](learner-ended-its-loop-with-the-parent-job-id.md)
 - [A learner that alone evaluates was never admitted](evaluating-learner-never-admitted.md)
+- [A list counted a weight of two pipeline stages twice in the norm](list-counted-tied-weight-twice.md)
+- [A list lost the gradients that `no_sync` had deferred](list-lost-deferred-gradients.md)
 - [A loaded best model got the buffers of the last step](loaded-model-lost-buffers.md)
 - [A parameter that an optimizer lists twice kept a placeholder gradient](duplicate-parameter-kept-a-placeholder.md)
 - [A replaced `collate_fn` was ignored](replaced-collate-fn-ignored.md)
@@ -378,13 +375,16 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A rollback overwrote the program's own tensor](assigned-buffer-overwritten.md)
 - [A scheduler counted as saved because a saved object referred to it](referenced-scheduler-accepted.md)
 - [A second evaluation was refused](second-evaluation-refused.md)
+- [A second stage's new head and optimizer were discarded](stage-discarded-changes.md)
 - [A step hook drew the same noise for all shards and seeds](equal-noise-on-all-shards.md)
 - [A step hook that reads a loop variable saves steps that cannot be replayed (open)](step-hook-reads-loop-variable.md)
 - [A step hook's own generator made saved steps unreachable](hook-generator-not-refused.md)
 - [A stream that differed after 16 items repeated or skipped samples](stream-differs-after-first-items.md)
 - [A stream without a worker ignores a change until its pass ends](stream-continues-old-iteration.md)
 - [A stream's items were copied too late, and too deeply](stream-item-copies.md)
+- [A stream's resume that goes wrong after its first items](stream-resume-goes-wrong-late.md)
 - [A weight hid an outlier in an unweighted tensor](weight-hides-outlier.md)
+- [A wrapper of two optimizers ignored its schedule](combined-optimizer-ignored-schedule.md)
 - [All groups waited while a joiner read its stream](joiner-read-stream-in-epoch.md)
 - [An override was lost if other groups replaced its aborted step](override-lost-with-aborted-step.md)
 - [An undeclared scheduler restarted with its process](undeclared-scheduler.md)
@@ -395,25 +395,37 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Assignments that 0.3.0 logged were applied to other options](logged-assignments-shifted.md)
 - [Changes between loops and in evaluations were repeated or dropped](changes-between-loops.md)
 - [Changes that a PyTorch loop makes beside its gradient](adapter-loop-changes.md)
+- [Clipping after a list's last batch had no effect](list-ignored-clipping.md)
 - [Clipping omitted trainable parameters outside the optimizer](clipping-omitted-unoptimized-parameters.md)
 - [Debian's host name was advertised as a loopback address](advertised-loopback-alias.md)
 - [Each epoch's loader kept its workers](loader-workers-leaked.md)
 - [Each loop read a stream again from the start of its pass](stream-reread-per-loop.md)
 - [Each stream item retained a copy of its corpus](stream-items-retained-corpus.md)
 - [Integer buffers were averaged, and buffers hid outliers](integer-buffer-mean.md)
+- [Lists bypassed three further rules of the plain loop](lists-bypassed-checks.md)
 - [Loader workers and DataLoader subclasses did not behave as in torch](loader-iteration-ignored.md)
 - [Momentum from 0 ended the job without naming a remedy](late-momentum-refused.md)
+- [Other micro-batches repeated and skipped a stream's samples](stream-window-depended-on-micro-batches.md)
 - [The error for a wrapping optimizer blamed the loop](wrapped-optimizer-error.md)
 - [The launcher killed a program that saved its model](work-after-the-loop-killed.md)
 - [The library's threads drew from the program's generator](global-generator-race.md)
 - [The loader of a second dataset starts inside a pass](second-dataset-starts-inside-a-pass.md)
+- [The loader's seeds broke the partition of stateful streams](stream-seeds-broke-partition.md)
 - [The norm counted a weight of two pipeline stages twice](shared-weight-counted-twice.md)
 - [The parts of a split activation share a dropout mask](split-activation-shares-dropout-mask.md)
 - [The search for custom schedulers crashed other threads](scheduler-search-crashed-threads.md)
+- [The test for a changed sampler left a wrapped sampler at epoch 0](loader-reset-wrapped-sampler.md)
 - [Unreduced gradients of unsharded parameters passed the check](unreduced-gradients-pass.md)
 - [Unseeded groups kept different non-persistent buffers](random-non-persistent-buffer.md)
 - [Writes to `param_groups` and moved optimizer state differed from a plain loop](optimizer-options-differ.md)
 - [Zero and tiny weights, and weighted 8-bit floats](weight-range.md)
+- [`--reproducible` depended on the number of groups with DDP](reproducible-ddp-depended-on-groups.md)
+- [`count_consumed_samples` counted a batch sampler's batches](batch-sampler-sample-count.md)
+- [`examples/plot_loss.py` crashed after its job](plot-loss-example-crashed.md)
+- [`on_saved` could change a gradient that was already submitted](on-saved-overwrites-gradient.md)
+- [`override_hyperparameters` was repeated or ignored](override-repeated-or-ignored.md)
+- [`zero_grad()` before `accumulate` dropped all micro-batches but the last](zero-grad-before-accumulate-dropped-micro-batches.md)
+- [`zero_grad(set_to_none=False)` had no effect](zero-gradients-were-dropped.md)
 
 ### Disks, recovery and standbys
 
