@@ -97,7 +97,10 @@ def test_drain_respects_the_minimum_unless_forced(workspace):
     launcher = workspace.start_command("run", "--groups=3", *create_program_command())
     quorum = launcher.wait_for_address()
     wait_for_steps(quorum, 0, 1, 2)
-    assert "was drained" in workspace.run_command("drain", 1, "--quorum", quorum).stdout
+    refused = workspace.run_command("drain", 1, "--quorum", quorum, exit_code=4)
+    assert "would have fewer than 3 copies" in refused.stderr
+    forced = workspace.run_command("drain", 1, "--force", "--quorum", quorum)
+    assert "was drained" in forced.stdout and "keep the data directory of group 1" in forced.stderr
     wait_for_steps(quorum, 0, 2)
     refused = workspace.run_command("drain", 2, "--quorum", quorum, exit_code=4)
     assert "below min_replicas=2" in refused.stderr

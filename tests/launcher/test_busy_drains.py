@@ -51,7 +51,7 @@ def drain_busy_group(workspace, case, *options):
     wait_for_steps(quorum := run.wait_for_address(), 0, 1)
     workspace.set_flag("busy")
     run.wait_for_matches("computation is blocked")
-    workspace.run_command("drain", 1, f"--quorum={quorum}")
+    workspace.run_command("drain", 1, "--force", f"--quorum={quorum}")
     workspace.set_flag("stop")
     return run
 
@@ -124,7 +124,7 @@ def test_confirmed_drain_outlasts_a_service_restart(workspace):
     workspace.set_flag("busy")
     for launcher in launchers[2:]:
         launcher.wait_for_matches("computation is blocked")
-    workspace.run_command("drain", 1, f"--quorum={quorum}")
+    workspace.run_command("drain", 1, "--force", f"--quorum={quorum}")
     time.sleep(1)  # The launchers receive a status several times per second.
     restart_service(workspace, service, quorum)
     workspace.set_flag("resume")

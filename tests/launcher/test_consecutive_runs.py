@@ -296,7 +296,7 @@ def test_crash_between_two_replicas_is_restarted_beside_an_absent_group(workspac
     quorum = launcher.wait_for_address()
     wait_for_events(workspace, "loop_ended", 3)
     if is_drained:
-        workspace.start_command("drain", 2, f"--quorum={quorum}")
+        workspace.start_command("drain", 2, "--force", f"--quorum={quorum}")
         wait_for_status(quorum, lambda status: status.group_details[2].state == "draining")
     else:
         workspace.set_flag("hold-open-10-2")
@@ -398,7 +398,7 @@ def test_group_that_is_drained_after_its_loop_opens_no_further_replica(workspace
     launcher = workspace.start_command("run", "--groups=4", *create_command([10], [20]))
     quorum = launcher.wait_for_address()
     workspace.wait_for_event("loop_ended", group=3)
-    workspace.run_command("drain", 3, f"--quorum={quorum}")
+    workspace.run_command("drain", 3, "--force", f"--quorum={quorum}")
     remove_flag(workspace, "hold-step-10-3")
     assert launcher.wait_for_exit() == 0 and get_saved_step(workspace) == 20
     assert not workspace.get_events("opened", group=3, final_steps=[20])

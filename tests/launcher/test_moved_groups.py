@@ -30,11 +30,11 @@ OPTIONS = ("--groups=2", "--data-dir=data", "--export-dir=exports")
 def drain_first_launcher(workspace, quorum, data_directory):
     """Move group 1 to a launcher on `data_directory`, drain group 0, and return that launcher."""
     wait_for_steps(quorum, 0, 1)
-    workspace.run_command("drain", 1, f"--quorum={quorum}")
+    workspace.run_command("drain", 1, "--force", f"--quorum={quorum}")
     options = (f"--quorum={quorum}", "--group=1", "--standbys=0", f"--data-dir={data_directory}")
     launcher = workspace.start_command("run", *options, *PROGRAM)
     wait_for_steps(quorum, 0, 1)
-    workspace.run_command("drain", 0, f"--quorum={quorum}")
+    workspace.run_command("drain", 0, "--force", f"--quorum={quorum}")
     return launcher
 
 

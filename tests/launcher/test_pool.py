@@ -161,7 +161,7 @@ def test_cordon_lets_the_other_machines_of_its_group_end_their_programs(workspac
     name, slow_launcher = pool.find_name(3), pool.launchers[pool.find_name(5)]
     fast_launcher, spare = pool.launchers[pool.find_name(4)], pool.find_name(None)
     (path := workspace.directory / "hold-exit-of-rank-2").touch()
-    pool.run_command("cordon", pool.get_id(name))
+    pool.run_command("cordon", pool.get_id(name), "--force")
     fast_launcher.wait_for_matches("waiting for the group's other launchers", 2)
     pool.launchers[spare].wait_for_matches("waiting for the group's other launchers")
     time.sleep(5 * CHECK_SECONDS)

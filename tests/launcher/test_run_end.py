@@ -162,7 +162,7 @@ def test_frozen_group_is_not_restarted_after_its_drain(workspace):
     wait_for_events(workspace, "saved", 50, group=2)
     os.kill(pid := workspace.wait_for_event("opened", group=2).pid, signal.SIGSTOP)
     wait_for_steps(quorum, 0, 1)
-    workspace.run_command("drain", 2, f"--quorum={quorum}")
+    workspace.run_command("drain", 2, "--force", f"--quorum={quorum}")
     os.kill(pid, signal.SIGKILL)
     assert launcher.wait_for_matches(r"group 2: .*; (not restarting|restarting)") == [
         "not restarting"

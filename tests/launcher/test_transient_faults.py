@@ -132,7 +132,7 @@ def test_program_that_closed_its_replica_outlasts_a_service_restart(workspace):
     )
     launcher = workspace.start_command("run", "--groups=3", "--silence-timeout=2", *program)
     wait_for_steps(quorum := launcher.wait_for_address(), 0, 1, 2)
-    workspace.run_command("drain", 2, f"--quorum={quorum}")
+    workspace.run_command("drain", 2, "--force", f"--quorum={quorum}")
     launcher.wait_for_matches("(?m)^closed$")
     kill_service(launcher)
     launcher.wait_for_matches("listening on", 2)

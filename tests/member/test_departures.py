@@ -40,7 +40,9 @@ def test_drain_aborts_no_step_and_every_rank_exits_with_zero(start_job, method, 
     job = start_job(MisbehavingTrainer, group_size=2)
     before, start_time, nodes = job.require_status(), time.time(), job.get_members(2)
     if method == "command":
-        assert send_command(job.addresses, job.token, Drain(2), timeout=60).is_successful
+        assert send_command(
+            job.addresses, job.token, Drain(2, force=True), timeout=60
+        ).is_successful
     elif method == "sigterm":
         job.terminate(nodes[rank])
     else:

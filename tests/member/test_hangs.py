@@ -121,6 +121,6 @@ def test_cleanup_of_a_drained_group_is_no_hang(start_job):
     assert send_command(job.addresses, job.token, Drain(2), timeout=60).is_successful
     job.wait_for_event("blocked", group=2)
     job.block_trainer("hang", *job.get_members(3))
-    assert send_command(job.addresses, job.token, Drain(3), timeout=60).is_successful
+    assert send_command(job.addresses, job.token, Drain(3, force=True), timeout=60).is_successful
     job.wait_until(lambda status: status.group_details[3].state == "hung", description="the hang")
     assert job.wait_for_more_steps(10).group_details[2].state == "draining"

@@ -177,7 +177,7 @@ def test_old_service_disk_does_not_charge_an_earlier_outage_again(start_job, tmp
 
 def test_drained_group_is_not_shown_as_failed_after_a_service_restart(start_job):
     job = start_job()
-    assert run_command(job, "drain", "2").returncode == 0
+    assert run_command(job, "drain", "2", "--force").returncode == 0
     job.wait_for_success(job.get_members(2))
     assert job.wait_for_more_steps(10).group_details[2].state == "drained"
     job.restart(job.services[0])

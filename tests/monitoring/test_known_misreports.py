@@ -44,7 +44,7 @@ class TrackedScenario:
 
 def test_freeze_in_a_job_at_its_minimum_is_a_fault_of_its_host():
     scenario = TrackedScenario()
-    scenario.observe_script("drain 2\nsave-steps A 0,1", 2)
+    scenario.observe_script("drain 2 --force\nsave-steps A 0,1", 2)
     scenario.observe_script("pause 1", 8)
     (total,) = scenario.observe_script("resume 1", 3).hosts
     assert total.host == "group-1" and total.seconds_lost > 5

@@ -358,8 +358,9 @@ class ScenarioRunner:
         """The simulated operator forces the recovery if a documented limit requires that."""
         self.job.operator.resolve_stall(self._get_processes(service)[0])
 
-    def _run_drain(self, group):
-        self.job.operator.drain_group(int(group), force=False)
+    def _run_drain(self, group, option=""):
+        """`drain 2`, or `drain 2 --force`."""
+        self.job.operator.drain_group(int(group), force=option == "--force")
 
     def _run_resize(self, service, group_count, min_replicas, declaration="declared"):
         """Passes --service-command-updated, unless the last argument is `undeclared`."""
@@ -387,6 +388,7 @@ class ScenarioRunner:
         self._run_wait_held(service)
 
     def _run_delete_checkpoint(self, groups, step):
+        self.job.invariants.disk_losses.deleted_checkpoint_steps.add(int(step))
         for group in groups.split(","):
             checksums = self.job.invariants.saved[int(step)].checksums
             for disk, checksum in zip(self._get_disk(group), checksums, strict=True):

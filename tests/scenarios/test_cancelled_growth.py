@@ -14,6 +14,7 @@ def test_heal_of_a_lost_added_group_ends_and_releases_its_checkpoint(fault):
     snapshot = runner.job.services[0].machine.state.groups[3].heal.snapshot
     runner.run_script(f"""
         power-off 3
+        disconnect A 3
         cancel-commands
         {fault}
         sleep 10

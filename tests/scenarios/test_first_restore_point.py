@@ -1,6 +1,6 @@
 """The restore point of step 0 is written before its commit."""
 
-from jobs.known_issues import check_promise, parametrize_trigger
+import pytest
 from scenarios.runner import ScenarioRunner
 from scenarios.test_known_omissions import get_status
 
@@ -24,7 +24,7 @@ def test_disk_lost_between_acknowledgement_and_commit_is_repaired():
     assert all(disks[0].chunks.get(checksum) for disks in runner.job.disks)
 
 
-@parametrize_trigger("is_lost_early", False, True, "the holders of step 0's checkpoint are unknown")
+@pytest.mark.parametrize("is_lost_early", [False, True])
 def test_shrink_without_a_lost_group_needs_no_regular_checkpoint(is_lost_early):
     runner = ScenarioRunner(seed=0)
     runner.run_script(f"""
@@ -38,4 +38,4 @@ def test_shrink_without_a_lost_group_needs_no_regular_checkpoint(is_lost_early):
         wait-result 'is complete'
         save-steps A 0,1,2 20
     """)
-    check_promise(not get_status(runner).is_surplus_needed)
+    assert not get_status(runner).is_surplus_needed

@@ -10,7 +10,7 @@ from epochfence.protocol import service_messages as messages
 @pytest.mark.parametrize("fields", [{}, {"is_from_launcher": True}])
 def test_new_term_confirms_only_an_operators_drain(fields):
     job = recover_job()
-    job.send_message(3, messages.PendingDrain(**fields))
+    job.send_message(3, messages.PendingDrain(is_forced=True, **fields))
     job.acknowledge_step()
     job.wait_until(lambda: job.get_receivers(messages.Release) == {3})
     details = job.get_status().group_details[3]
@@ -20,7 +20,7 @@ def test_new_term_confirms_only_an_operators_drain(fields):
 @parametrize_trigger("is_replaced", False, True, "only the draining service's disk has the drain")
 def test_status_shows_a_waiting_command_the_completed_drain(is_replaced):
     job = recover_job()
-    job.send_message(3, messages.PendingDrain())
+    job.send_message(3, messages.PendingDrain(is_forced=True))
     job.acknowledge_step()
     job.wait_until(lambda: job.get_receivers(messages.Release) == {3})
     if is_replaced:

@@ -408,15 +408,14 @@ def test_run_scenario(name, monkeypatch):
         ProgramRunner(seed, monkeypatch).run_script(SCRIPTS[name], name)
 
 
-@pytest.mark.xfail(strict=True, reason="the steps after the first drain have two copies")
-def test_last_step_of_staggered_drains_has_three_copies(monkeypatch):
+def test_last_step_after_a_refused_drain_has_three_copies(monkeypatch):
     ProgramRunner(0, monkeypatch).run_script("""
         job group_count=3 min_replicas=2
         start A,0,1,2
         save-steps A 0,1,2
         drain 2
-        save-steps A 0,1
-        close-after-drain 0,1
+        save-steps A 0,1,2 10
+        close-after-drain 0,1,2
         sleep 5
         expect-copies head 3
     """)

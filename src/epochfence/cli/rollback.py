@@ -25,7 +25,8 @@ def _parse_batch_range(text: str) -> tuple[int, int]:
 
 def _format_checkpoints(status: "Status") -> str:
     lines = [
-        f"step {point.step}: saved at {point.time}, batch position {point.batch_position}"
+        f"step {point.step}: saved at {point.time}, batch position {point.batch_position}, "
+        f"verified copies: {point.copy_count}"
         + (
             ", incomplete: no connected group offers one of its chunks"
             if point.is_incomplete

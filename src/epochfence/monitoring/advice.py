@@ -165,7 +165,7 @@ GROUP_STATE_TEXTS: dict[GroupState, str] = {
     "silent": "sends no heartbeat: it is frozen, unreachable or down",
     "late": "was too slow for a step, and rejoins once it responds",
     "hung": "makes no progress in the program's code",
-    "draining": "leaves on request at a step boundary",
+    "draining": "leaves on request, once its stripes are copied",
     "drained": "has left on request",
     "finished": "has ended its loop",
     "surplus": "is outside the configuration, and waits for a resize or its release",

@@ -68,7 +68,8 @@ def _render_header(status: Status, summary: Summary) -> list[RenderableType]:
     ]
     if status.saved_step_age_seconds is not None:
         age = format_duration(status.saved_step_age_seconds)
-        lines.append(Text(f"step time {format_duration(status.step_seconds)}, saved {age} ago"))
+        timing = f"step time {format_duration(status.step_seconds)}, saved {age} ago"
+        lines.append(Text(f"{timing}, verified copies: {status.copy_count}"))
     if summary.advice:
         body = Group(
             create_text(status.stall_reason, "bold"), Text(f"What to do: {summary.advice}")
@@ -179,11 +180,12 @@ def render_status(status: Status) -> RenderableType:
         *history,
         *create_table(
             "Checkpoints for a rollback",
-            ("step", "time"),
+            ("step", "time", "verified copies"),
             [
                 (
                     f"{checkpoint.step}{' (incomplete)' * checkpoint.is_incomplete}",
                     format_time(datetime.fromisoformat(checkpoint.time)),
+                    checkpoint.copy_count,
                 )
                 for checkpoint in status.retained_checkpoints[-MAX_TABLE_ROWS:]
             ],

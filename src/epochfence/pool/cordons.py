@@ -6,6 +6,7 @@ from epochfence.pool.machines import Machine
 from epochfence.pool.table import MachineTable, Reply
 from epochfence.pool.view import JobView
 from epochfence.protocol.pool import Cordon, CordonMachine
+from epochfence.protocol.records import STRIPE_COPY_COUNT
 from epochfence.protocol.service_messages import CommandResult
 
 CRASH_COUNT = 3
@@ -16,20 +17,62 @@ MAX_CORDONED_FRACTION = 0.1
 MIN_CORDON_LIMIT = 2
 
 
-def _find_minimum_error(table: MachineTable, view: JobView, leaving: list[Machine]) -> str | None:
-    if not any(machine.is_training(view) for machine in leaving):
-        return None
-    machines = [*leaving, *(machine for machine in table.iter_present() if not machine.is_settled)]
+def _list_departing_machines(table: MachineTable, leaving: list[Machine]) -> list[Machine]:
+    """Return the machines that have a position in their records, and are about to vacate it."""
+    machines = (m for m in table.iter_present() if m in leaving or not m.is_settled)
+    return [machine for machine in machines if machine.report.record.position is not None]
+
+
+def _count_remaining_members(view: JobView, departing: list[Machine]) -> int:
     lost = {
         group
-        for machine in machines
+        for machine in departing
         if (position := machine.report.record.position) is not None
         for group in machine.report.shape.get_groups(position)
         if group in view.groups and view.groups[group].is_member
     }
-    if (count := view.member_count - len(lost)) >= view.min_replicas:
+    return view.member_count - len(lost)
+
+
+def _find_minimum_error(table: MachineTable, view: JobView, leaving: list[Machine]) -> str | None:
+    if not any(machine.is_training(view) for machine in leaving):
+        return None
+    count = _count_remaining_members(view, _list_departing_machines(table, leaving))
+    if count >= view.min_replicas:
         return None
     return f"that would leave {count} groups, below min_replicas={view.min_replicas}"
+
+
+def _find_holder_error(table: MachineTable, view: JobView, leaving: list[Machine]) -> str | None:
+    """Automatic cordons are exempt, since a faulty machine is worse than a missing copy."""
+    if not any(machine.is_training(view) for machine in leaving):
+        return None
+    departing = _list_departing_machines(table, leaving)
+    spare_count = table.count_spares() - sum(machine.is_spare for machine in leaving)
+    count = _count_remaining_members(view, departing[spare_count:])
+    if count >= (required_count := min(STRIPE_COPY_COUNT, view.group_count)):
+        return None
+    return (
+        f"that would leave {count} groups that store stripes, so the job's data would have fewer "
+        f"than {required_count} copies"
+    )
+
+
+def _find_refusal(
+    table: MachineTable, view: JobView, command: CordonMachine, machines: list[Machine]
+) -> CommandResult | None:
+    if not machines:
+        text = f"no connected machine of the pool has the address, name or id {command.name!r}"
+        return CommandResult(False, text)
+    if command.force or not command.is_cordoned:
+        return None
+    prefix = f"cannot cordon {command.name}"
+    if error := _find_minimum_error(table, view, machines):
+        return CommandResult(False, f"{prefix}: {error}; use --force to stall the job")
+    if error := _find_holder_error(table, view, machines):
+        text = f"{prefix}: {error}; add a spare machine first, or use --force"
+        return CommandResult(False, text, is_retryable=True)
+    return None
 
 
 def set_cordon(table: MachineTable, machine: Machine, cordon: Cordon) -> None:
@@ -57,18 +100,8 @@ class Cordons:
             for machine in table.iter_present()
             if command.name in (machine.id, machine.report.host, machine.report.hostname)
         ]
-        failure = None
-        if not machines:
-            failure = (
-                f"no connected machine of the pool has the address, name or id {command.name!r}"
-            )
-        elif command.is_cordoned and not command.force:
-            error = _find_minimum_error(table, view, machines)
-            failure = (
-                error and f"cannot cordon {command.name}: {error}; use --force to stall the job"
-            )
-        if failure:
-            table.outputs.append(Reply(connection, CommandResult(False, failure)))
+        if refusal := _find_refusal(table, view, command, machines):
+            table.outputs.append(Reply(connection, refusal))
             return
         cordon = Cordon("operator", command.reason or "an operator's command")
         for machine in machines:
@@ -81,14 +114,18 @@ class Cordons:
     def cancel_command(self, connection: int) -> None:
         self._commands.pop(connection, None)
 
-    def answer_commands(self) -> None:
+    def answer_commands(self, view: JobView) -> None:
         for connection, (command, machines) in list(self._commands.items()):
             names = ", ".join(machine.name for machine in machines)
             if any(machine.is_absent for machine in machines):
                 result = CommandResult(False, f"{names} is absent")
             elif all(m.report.record.cordon == m.cordon for m in machines):
                 action = "cordoned" if command.is_cordoned else "uncordoned"
-                result = CommandResult(True, f"{action} {names}")
+                has_job = view.job_id or any(m.report.record.job_id for m in machines)
+                has_data = bool(has_job) and any(m.may_have_job_data for m in machines)
+                result = CommandResult(
+                    True, f"{action} {names}", is_copy_pending=has_data and command.is_cordoned
+                )
                 if not command.is_cordoned and (cordon := machines[0].cordon):
                     result = CommandResult(False, f"{names} is cordoned again: {cordon.reason}")
             else:

@@ -98,6 +98,13 @@ class PoolMachine:
     def has_machines(self) -> bool:
         return bool(self._table.machines)
 
+    def count_spare_groups(self) -> int:
+        """A drain of one of a machine's several groups vacates no position."""
+        shape = self._table.get_shape()
+        if shape is None or shape.members_per_machine > shape.group_size:
+            return 0
+        return self._table.count_spares() // shape.machines_per_group
+
     def is_connected(self, connection: int) -> bool:
         return connection in self._connections
 
@@ -121,7 +128,8 @@ class PoolMachine:
 
     def handle_report(self, connection: int, report: MachineReport, now: float) -> None:
         machine = self._connections[connection]
-        previous, machine.report = machine.report, report
+        previous = machine.report
+        machine.set_report(report)
         machine.heard_at, machine.unanswered_since = now, math.inf
         if report.process_id == previous.process_id and report.crash_count > previous.crash_count:
             machine.crash_times.append(now)
@@ -282,7 +290,7 @@ class PoolMachine:
                 )
                 assign_standbys(table, view)
         self._send_assignments(view, fence, now)
-        self._cordons.answer_commands()
+        self._cordons.answer_commands(view)
         self._reviewed_at = now
         self.review_at = now + self._interval if table.machines else math.inf
 

@@ -31,6 +31,7 @@ class Machine:
         """No epoch is known to have had the machine at `position` since it last left the job."""
         self.is_on_trial = False
         """It has left a slow group, and gets no position until its replacement is measured."""
+        self._has_run_members = False
         self.detail = ""
         self.heard_at = self.arrived_at = now
         self.unanswered_since = math.inf
@@ -52,6 +53,15 @@ class Machine:
         return (
             is_idle and self.cordon is None and not (self.report.health_error or self.is_on_trial)
         )
+
+    @property
+    def may_have_job_data(self) -> bool:
+        """Return whether an epoch may have admitted one of its members."""
+        return self._has_run_members or bool(self.report.record.recorded_epochs)
+
+    def set_report(self, report: MachineReport) -> None:
+        self.report = report
+        self._has_run_members |= report.launcher_id is not None
 
     def get_recorded_epoch(self, position: int | None) -> EpochKey:
         return self.report.record.get_recorded_epoch(position)

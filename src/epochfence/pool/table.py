@@ -52,6 +52,9 @@ class MachineTable:
     def has_spare(self) -> bool:
         return any(machine.is_spare for machine in self.machines.values())
 
+    def count_spares(self) -> int:
+        return sum(machine.is_spare for machine in self.machines.values())
+
     def add_event(self, machine: Machine, text: str, kind: IncidentKind | None = None) -> None:
         shape, position = machine.report.shape, machine.position
         group = None if position is None else shape.get_groups(position).start

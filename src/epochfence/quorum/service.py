@@ -220,6 +220,8 @@ class ServiceMachine:
         else:
             self._pool.review_pool(self._create_view(), self._now)
             self._take_pool_outputs()
+        if self.state:
+            self.state.set_spare_group_count(self._pool.count_spare_groups())
 
     # Changes of role.
 

@@ -39,6 +39,7 @@ from epochfence.quorum.epochs.resizing import (
 from epochfence.quorum.failover.generations import find_forced_size
 from epochfence.quorum.failures.links import HEAL_TIMEOUT_SECONDS
 from epochfence.quorum.lifecycle.runs import get_run_number, has_active_session
+from epochfence.quorum.replication import copies
 from epochfence.quorum.replication.checkpoints import get_head_holders, lacks_base_checkpoint
 from epochfence.quorum.state import Group, JobState, format_groups
 from epochfence.quorum.state.group import Role
@@ -354,10 +355,10 @@ def _describe_operation(state: JobState) -> str | None:
     return f"{resize}: {find_missing_resize_quorum(state, resize) or 'waiting for a step boundary'}"
 
 
-def _create_checkpoint_status(point: RestorePoint) -> CheckpointStatus:
+def _create_checkpoint_status(point: RestorePoint, copy_count: int) -> CheckpointStatus:
     time = datetime.fromtimestamp(point.time, UTC).isoformat(timespec="seconds")
     position = find_batch_position(point.schedule, point.step + 1)
-    return CheckpointStatus(point.step, time, str(position), point.is_incomplete)
+    return CheckpointStatus(point.step, time, str(position), point.is_incomplete, copy_count)
 
 
 def create_status(state: JobState) -> Status:
@@ -369,6 +370,7 @@ def create_status(state: JobState) -> Status:
     job = state.job or (epoch.job if epoch else None)
     slow_groups, group_limit = describe_stragglers(state), state.group_limit
     learners = [group for group in state.groups if group.heal.transfer]
+    holders = copies.get_remaining_holders(state)
     return Status(
         job_id=job.full_id if job else None,
         term=state.term.counter,
@@ -420,7 +422,12 @@ def create_status(state: JobState) -> Status:
         quarantined_batches=state.schedule.quarantined if epoch else (),
         exporting_group=state.readers.get_exporting_group(state.now),
         suggestions=(*suggest_domains(state), *suggest_compression(state, step_seconds)),
-        retained_checkpoints=tuple(map(_create_checkpoint_status, state.restore_points.points)),
+        retained_checkpoints=tuple(
+            _create_checkpoint_status(point, copies.count_point_copies(state, point, holders))
+            for point in state.restore_points.points
+        ),
+        holder_count=len(holders),
+        copy_count=copies.count_saved_step_copies(state, holders),
         retention_candidate_step=point.step if (point := state.restore_points.candidate) else None,
         planned_contributor_count=get_batch_count(state.settings.batch_counts, 1)
         or state.settings.group_count,

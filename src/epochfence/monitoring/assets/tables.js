@@ -124,6 +124,7 @@ function renderCheckpoints(checkpoints) {
   const rows = checkpoints.toReversed().map((checkpoint) => [
     checkpoint.is_incomplete ? `${checkpoint.step} (incomplete)` : checkpoint.step,
     formatTime(checkpoint.time),
+    checkpoint.copy_count,
     { text: checkpoint.batch_position, isProse: true },
   ]);
   renderTable("checkpoints", rows.length ? "newest first" : "none", rows);

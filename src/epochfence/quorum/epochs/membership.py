@@ -289,6 +289,7 @@ def _start_epoch(state: JobState, record: EpochRecord) -> None:
     state.start_epoch(record)
     state.append_record(record)
     state.checkpoints.record_holders(record.holders)
+    state.checkpoints.ledger.record_epoch(record.holders, record.data_count)
     restore_points.start_epoch(state, record)
     for group in state.groups[record.job.group_count :]:
         if group.is_member:

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from epochfence.protocol.records import JobRecord
 from epochfence.protocol.service_messages import Resize
 from epochfence.quorum.epochs.quorums import find_missing_old_quorum, find_participants
+from epochfence.quorum.replication.copies import count_saved_step_copies, get_target_copy_count
 from epochfence.quorum.state import Group, JobState, format_groups
 
 MAX_EARLIER_COUNTS = 64
@@ -70,14 +71,15 @@ def is_surplus_needed(state: JobState) -> bool:
     """Return whether a recovery or a rollback may need the groups beyond the group count."""
     assert state.job is not None
     group_count, commit = state.job.group_count, state.commit
-    proposal = state.history.last_resize_proposal
+    proposal, kept = state.history.last_resize_proposal, set(range(group_count))
     head = (proposal.adopted or proposal.base_commit) if proposal else None
     return (
         bool(state.history.unresolved_proposals)
         or (head is not None and state.saved_step <= head.value.step)
         or commit is None
         or commit.epoch < state.job.resize_epoch
-        or state.checkpoints.synced_holder_limit > group_count
+        or not state.checkpoints.ledger.is_stored_on(state.checkpoints.synced, kept)
+        or count_saved_step_copies(state, kept) < get_target_copy_count(state)
         or any(max(point.holders) >= group_count for point in state.restore_points.points)
     )
 

@@ -16,7 +16,7 @@ from epochfence.protocol.service_messages import (
 from epochfence.protocol.status import LeaveCause, RemovalCause
 from epochfence.quorum.epochs.removal import remove_member
 from epochfence.quorum.lifecycle import runs
-from epochfence.quorum.replication import checkpoints, transfers
+from epochfence.quorum.replication import checkpoints, copies, transfers
 from epochfence.quorum.state import Group, JobState
 from epochfence.quorum.store.coordinator import upload_last_step
 
@@ -56,13 +56,20 @@ def _find_drain_error(state: JobState, group: Group) -> str | None:
     ]
     if not group.is_member and (group not in available or state.run_end.has_ended):
         return None
-    remaining_count = sum(g is not group and not g.departure.is_drain for g in available)
-    if remaining_count >= state.settings.min_replicas:
-        return None
-    return (
-        f"draining group {group.id} would leave {remaining_count} groups, below "
-        f"min_replicas={state.settings.min_replicas}; use --force to stall the job"
-    )
+    remaining = [g for g in available if g is not group and not g.departure.is_drain]
+    if len(remaining) < state.settings.min_replicas:
+        return (
+            f"draining group {group.id} would leave {len(remaining)} groups, below "
+            f"min_replicas={state.settings.min_replicas}; use --force to stall the job"
+        )
+    holder_count = state.spare_group_count + sum(state.now >= g.disk.retry_at for g in remaining)
+    if holder_count < (required_count := copies.get_promised_copy_count(state)):
+        return (
+            f"draining group {group.id} would leave {holder_count} groups that store stripes, so "
+            f"the job's data would have fewer than {required_count} copies; add a group or a "
+            "spare machine first, or use --force"
+        )
+    return None
 
 
 def _cancel_unsafe_drain(state: JobState, group: Group) -> bool:
@@ -163,7 +170,11 @@ def release_group(state: JobState, group: Group) -> None:
     is_commanded = group.departure.drain_connections or group.departure.is_command_repeated
     if is_commanded or group.run.is_drained_by_signal:
         group.run.confirm_drain()
-    answer_drains(state, group, CommandResult(True, text))
+    has_data = commit is not None or not state.is_recovered
+    is_copied = copies.count_fewest_copies(state) >= copies.get_promised_copy_count(state)
+    answer_drains(
+        state, group, CommandResult(True, text, is_copy_pending=has_data and not is_copied)
+    )
 
 
 def store_head(state: JobState) -> bool:
@@ -264,6 +275,18 @@ def _may_all_groups_close(state: JobState) -> bool:
     return bool(groups) and not is_active and state.run_end.is_running
 
 
+def _are_stripes_needed(state: JobState, group: Group) -> bool:
+    """Return whether the groups that remain have yet to replace the stripes of `group`."""
+    if not group.departure.awaits_copies or group.is_hung or not state.is_responsive(group):
+        return False
+    return (
+        state.commit is not None
+        and state.run_end.is_running
+        and any(other.is_member or other.is_learner for other in state.configured_groups)
+        and copies.count_fewest_copies(state) < copies.get_target_copy_count(state)
+    )
+
+
 def advance_departures(state: JobState) -> None:
     is_stalled = is_boundary_unreachable(state)
     draining = [group for group in state.groups if group.departure.is_drain]
@@ -287,7 +310,7 @@ def advance_departures(state: JobState) -> None:
     is_stage_expected = not can_continue and any(
         _is_stage_expected(state, group) for group in state.configured_groups
     )
-    for group in leaving:
+    for group in (each for each in leaving if not _are_stripes_needed(state, each)):
         is_awaited = is_serving or group.id in waiting or (group.run.number or 0) >= expected_run
         # Replicas of earlier stages would wait for each other.
         if group.run.number == state.run_end.number and not state.is_in_earlier_stage(group):

@@ -220,7 +220,8 @@ def start_checkpoint(state: JobState) -> bool:
 
 
 def _start_write(state: JobState, holders: tuple[int, ...], *, is_intact: bool) -> None:
-    assert state.commit is not None
+    assert state.commit is not None and state.epoch is not None
+    state.checkpoints.ledger.start_write(holders, state.epoch.holders, state.epoch.data_count)
     snapshot, writers = state.commit.value.snapshot, map(state.groups.__getitem__, holders)
     checkpoint_id = state.checkpoints.start_write(snapshot, holders, state.now, is_intact=is_intact)
     state.restore_points.set_candidate(restore_points.describe_head(state, holders))

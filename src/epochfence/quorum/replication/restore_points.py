@@ -135,7 +135,7 @@ def evict_stripes(
 
 
 def _is_absence_expired(state: JobState, group: int) -> bool:
-    if group >= state.settings.group_count:
+    if group >= state.settings.group_count or state.groups[group].departure.awaits_copies:
         return True
     timeout = HEALING_ABSENCE_SECONDS if state.groups[group].heal.snapshot else ABSENCE_SECONDS
     return state.now - state.restore_points.absent_since[group] > timeout

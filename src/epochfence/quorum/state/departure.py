@@ -66,7 +66,7 @@ class Departure:
         """The operators that wait for the release."""
         self._has_repeated_command = False
         self.is_forced = False
-        """The requested drain may take the job below its minimum."""
+        """The requested drain may take the job below its minimum, and waits for no copies."""
 
     @property
     def is_drain(self) -> bool:
@@ -79,6 +79,11 @@ class Departure:
     @property
     def has_ended(self) -> bool:
         return self.phase in _ENDED_PHASES
+
+    @property
+    def awaits_copies(self) -> bool:
+        """Its processes serve their stripes until the other groups have replaced them."""
+        return self.phase is _Phase.DRAINING and not self.is_forced
 
     def handle_event(self, event: DepartureEvent) -> None:
         self.phase = _TRANSITIONS[event].get(self.phase, self.phase)

@@ -99,6 +99,8 @@ class JobState:
         self.restore_points = RestorePointTable()
         self.store = StoreState()
         self.operation: JobOperation | None = None
+        self.spare_group_count = 0
+        """The pool's spare machines can replace this many drained groups."""
         if self.epoch:
             self.adopt_size(self.epoch.job)
 
@@ -113,6 +115,9 @@ class JobState:
             run_id=self.options.run_id or recorded_run_id,
         )
         self.add_groups(job.group_count)
+
+    def set_spare_group_count(self, count: int) -> None:
+        self.spare_group_count = count
 
     def set_operation(self, operation: JobOperation | None) -> None:
         self.operation = operation

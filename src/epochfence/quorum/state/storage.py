@@ -3,8 +3,9 @@
 import math
 from dataclasses import dataclass
 
-from epochfence.protocol.records import NO_STEP, STRIPE_COPY_COUNT, Snapshot
+from epochfence.protocol.records import NO_STEP, STRIPE_COPY_COUNT, EpochRecord, Snapshot
 from epochfence.protocol.service_messages import ClaimExports, Retain, SnapshotGrant
+from epochfence.quorum.state.copies import CopyLedger
 from epochfence.quorum.state.offers import OfferTable
 from epochfence.quorum.state.operation import EXPORT_SILENCE_SECONDS
 
@@ -86,11 +87,7 @@ class Checkpoints:
         """The longest `apply_update` call of the newest acknowledged step."""
         self._applied_step = NO_STEP
         self._write_count = 0
-        self._epoch_holder_limit = math.inf
-        self._confined_step = NO_STEP
-        """That of the first checkpoint below `_complete_holder_limit`."""
-        self._complete_holder_limit = self.synced_holder_limit = math.inf
-        """Above every holder of the checkpoint that all members' commit records name."""
+        self.ledger = CopyLedger()
 
     def record_sizes(self, *, shard_bytes: int = 0, update_bytes: int = 0) -> None:
         self.shard_bytes = shard_bytes or self.shard_bytes
@@ -104,17 +101,20 @@ class Checkpoints:
         self.complete = self.newest = snapshot
         self.needs_repair, self.writers, self.shortage = needs_repair, (), None
         self.full_holders = set() if needs_repair else set(self._full_epoch_holders)
-        self._full_writers = set()
-        self._complete_holder_limit = self.synced_holder_limit = math.inf
+        self._full_writers, self.ledger = set(), CopyLedger()
+
+    def adopt_first_checkpoint(self, snapshot: Snapshot, epoch: EpochRecord) -> None:
+        """The acknowledgements of step 0 cover its checkpoint."""
+        self.adopt_checkpoint(snapshot, needs_repair=False)
+        self.ledger.start_write(epoch.holders, epoch.holders, epoch.data_count)
+        self.ledger.complete_write(snapshot)
 
     def record_failure(self, now: float) -> None:
         self.request_repair()
         self.failed_at = now
 
     def request_repair(self) -> None:
-        """Until the repair is synced, removed groups may have a chunk's third copy."""
         self.needs_repair = True
-        self._complete_holder_limit = self.synced_holder_limit = math.inf
 
     def start_write(
         self, snapshot: Snapshot, holders: tuple[int, ...], now: float, *, is_intact: bool
@@ -136,23 +136,19 @@ class Checkpoints:
         if self.write and self.write.is_intact:
             self.complete, self.writers = self.write.snapshot, self.write.holders
             self.full_holders = set(self._full_writers)
-            if not self.needs_repair and self._epoch_holder_limit < self._complete_holder_limit:
-                self._confined_step = self.complete.step
-                self._complete_holder_limit = self._epoch_holder_limit
+            self.ledger.complete_write(self.complete)
         self.write = None
 
     def distrust_holders(self, groups: set[int]) -> None:
         for holders in (self.full_holders, self._full_writers, self._full_epoch_holders):
             holders -= groups
+        self.ledger.distrust_holders(groups)
 
     def record_holders(self, holders: tuple[int, ...]) -> None:
         """The updates after each checkpoint are stored on `holders` from now on."""
         self._full_epoch_holders = set(holders if len(holders) <= STRIPE_COPY_COUNT else ())
         self.full_holders &= self._full_epoch_holders
         self._full_writers &= self._full_epoch_holders
-        self._epoch_holder_limit = max(holders) + 1
-        self._complete_holder_limit = max(self._complete_holder_limit, self._epoch_holder_limit)
-        self.synced_holder_limit = max(self.synced_holder_limit, self._complete_holder_limit)
 
     def record_unused_reserve(self) -> None:
         self.has_unused_reserve = True
@@ -169,8 +165,7 @@ class Checkpoints:
 
     def record_synced_checkpoint(self, snapshot: Snapshot) -> None:
         self.synced = snapshot
-        if snapshot.step >= self._confined_step:
-            self.synced_holder_limit = self._complete_holder_limit
+        self.ledger.delete_earlier_checkpoints(snapshot.step)
 
     def record_retention(self, retention: Retain) -> None:
         self.retention = retention

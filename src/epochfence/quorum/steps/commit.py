@@ -115,8 +115,7 @@ def _commit_step(state: JobState, value: StepValue) -> None:
     previous = state.commit
     checkpoint = state.checkpoints.complete or value.snapshot
     if state.checkpoints.complete is None:
-        # The acknowledgement of step 0 covers its checkpoint.
-        state.checkpoints.adopt_checkpoint(checkpoint, needs_repair=False)
+        state.checkpoints.adopt_first_checkpoint(checkpoint, state.epoch)
     record = CommitRecord(
         value,
         state.epoch.number,
@@ -157,6 +156,7 @@ def _commit_step(state: JobState, value: StepValue) -> None:
         for holder in state.epoch.holders:
             if not state.groups[holder].is_member:  # It failed after its acknowledgement.
                 state.restore_points.distrust_disk(holder)
+                state.checkpoints.distrust_holders({holder})
         restore_points.add_candidate(state)
     else:
         checkpoints.update_retention(state, members, previous.checkpoint)

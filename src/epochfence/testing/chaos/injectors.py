@@ -66,7 +66,8 @@ class Injector:
                 return self._expect_departure()
             case schema.Drain():
                 groups = testbed.find_groups(nodes)
-                return self._expect_departure(self._send_commands([Drain(g) for g in groups]))
+                commands: list[ToService] = [Drain(group, fault.force) for group in groups]
+                return self._expect_departure(self._send_commands(commands))
             case schema.ForceRecovery():
                 return Injection(self._force_recovery(fault))
             case schema.Resize():

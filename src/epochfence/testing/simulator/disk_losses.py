@@ -40,6 +40,8 @@ class DiskLosses:
         self._checkpoint_offsets: dict[Snapshot, RepairOffsets] = {}
         self._commit_offsets: dict[Snapshot, RepairOffsets] = {}
         self._repaired = RepairOffsets()
+        self.deleted_checkpoint_steps: set[int] = set()
+        """A fault has deleted stripes of these checkpoints, which only a read can reveal."""
 
     @property
     def promised_copy_count(self) -> int:

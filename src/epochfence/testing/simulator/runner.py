@@ -138,7 +138,7 @@ def _wait_for_repair(job: Job, groups: list[int]) -> None:
 
 
 def _check_drain(job: Job, groups: list[int]) -> None:
-    """A drain of a healthy job succeeds, and aborts no attempt."""
+    """A drain of a healthy job succeeds, below three holders by force, and aborts no attempt."""
     drained = job.world.random.choice(groups)
     others, results = [group for group in groups if group != drained], job.operator.drain_results
 
@@ -161,8 +161,14 @@ def _check_drain(job: Job, groups: list[int]) -> None:
     service, services = job.get_active_service(), list(job.iter_services())
     aborted_count = count_aborted_attempts(services)
     results.clear()
-    job.operator.drain_group(drained, force=False)
+    state = job.get_active_service().machine.state
+    assert state is not None
+    holder_count = sum(job.world.now >= state.groups[group].disk.retry_at for group in others)
+    is_forced = holder_count < min(STRIPE_COPY_COUNT, job.size.group_count)
+    job.operator.drain_group(drained, force=is_forced)
     supervise_until(job, others, is_drained, PROGRESS_SECONDS, f"drain of group {drained}")
+    is_pending = any(result.is_copy_pending for result in results)
+    require(is_forced or not is_pending, "P7", f"group {drained} is released before its copies")
     wait_for_steps(job, others, 2)
     require(count_aborted_attempts(services) <= aborted_count, "P6", "a drain aborts an attempt")
 

@@ -11,6 +11,7 @@ from epochfence.protocol.pool import AssignMachine, MachineReport
 from epochfence.protocol.records import Address, CommitRecord, LogRecord
 from epochfence.protocol.service_messages import (
     AbortTransfers,
+    CommandResult,
     Heartbeat,
     Hello,
     Ping,
@@ -32,6 +33,7 @@ from epochfence.quorum.effects import (
     Send,
 )
 from epochfence.quorum.service import ServiceMachine, StandbySettings
+from epochfence.testing.simulator import departure_checks
 from epochfence.testing.simulator.service_aggregator import (
     SimulatedServiceAggregators,
     SimulatedUplink,
@@ -135,6 +137,8 @@ class ServiceProcess(Process):
                 if isinstance(effect.record, CommitRecord):
                     self._job.store.check_commit(effect.record)
                 self._log.append(effect.record)
+                if isinstance(effect.record, CommitRecord) and self.machine.state:
+                    departure_checks.check_reported_copies(self._job, self.machine.state)
         for effect in effects:
             message = effect.message if isinstance(effect, Send | QueryPeer) else None
             if not isinstance(message, Ping | GetServiceInfo | ServiceInfo | AssignMachine):
@@ -147,6 +151,9 @@ class ServiceProcess(Process):
                         self._job.invariants.check_abort(effect.message.transfer_ids)
                     elif isinstance(effect.message, Refusal):
                         self._job.operator.check_sent_refusal(effect.message)
+                    elif isinstance(effect.message, CommandResult) and self.machine.state:
+                        state = self.machine.state
+                        departure_checks.check_command_result(self._job, state, effect.message)
                     elif isinstance(effect.message, WriteCheckpoint):
                         self._job.invariants.disk_losses.record_checkpoint_start(
                             effect.message.snapshot, len(effect.message.holders)
