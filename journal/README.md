@@ -75,6 +75,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Checkpoints after a fault, and their cost](checkpoints-per-fault.md)
 - [Checkpoints skip unchanged chunks](unchanged-checkpoint-chunks.md)
 - [Copying retained stripes, and checking forked histories](retained-stripes.md)
+- [Verified copies](verified-copies.md)
 - [Costs per tensor and per learner](per-tensor-cost.md)
 - [Flipped bits in exports and in the service's log](stored-checksums.md)
 - [Hashing and copying beside a Python trainer](checksums-and-the-gil.md)
@@ -284,6 +285,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### Ends of runs, stages and drains
 
+- [A drain or a cordon was confirmed before its copies were restored](departure-confirmed-before-its-copies.md)
 - [`--launcher-count` was ignored without `--quorum`](launcher-count-ignored.md)
 - [`drain` fails in a service restart, although the group leaves](drain-command-failed-in-a-service-restart.md)
 - [`run` exited with 0 after one rank had crashed after its loop](rank-crash-after-the-loop-exited-with-0.md)
