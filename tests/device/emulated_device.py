@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import hashlib
 import os
+import struct
 import subprocess
 import tempfile
 import types
@@ -58,6 +59,32 @@ def _create_device_module() -> types.ModuleType:
         synchronize=torch.accelerator.synchronize,
     )
     return module
+
+
+class CounterGenerator:
+    """Its state is a seed and an offset, as CUDA's is. DTensor's random operators need that."""
+
+    STATE = struct.Struct("<QQ")
+
+    def __init__(self, module: types.ModuleType) -> None:
+        """Replace the generator's functions in the registered device's `module`."""
+        self.set_counter(0)
+        module.manual_seed = module.manual_seed_all = self.set_counter
+        module.get_rng_state, module.set_rng_state = self.get_state, self.set_state
+
+    def set_counter(self, seed: int, offset: int = 0) -> None:
+        self._seed, self._offset = seed % 2**64, offset
+        digest = hashlib.sha256(self.STATE.pack(self._seed, offset)).digest()
+        torch.ops.emulated.set_seed(int.from_bytes(digest[:4], "little"))
+        self._unused_state = torch.ops.emulated.get_rng_state()
+
+    def get_state(self, device: object = None) -> torch.Tensor:
+        if not torch.ops.emulated.get_rng_state().equal(self._unused_state):
+            self.set_counter(self._seed, self._offset + 4)
+        return torch.tensor(list(self.STATE.pack(self._seed, self._offset)), dtype=torch.uint8)
+
+    def set_state(self, state: torch.Tensor, device: object = None) -> None:
+        self.set_counter(*self.STATE.unpack(bytes(state.cpu().tolist())))
 
 
 def register_device() -> None:

@@ -106,9 +106,11 @@ def share_mask_in_second_batch():
     plan = {"0": parallel.ColwiseParallel(), "2": parallel.RowwiseParallel()}
     parallel.parallelize_module(model, create_mesh(), plan)
     with Replica(model, torch.optim.SGD(model.parameters())) as replica:
-        for batch_index in next(replica.iter_steps(1, accumulate=True)).batch_indexes:
-            hidden = model[0](create_inputs(batch_index))
-            replica.backward(model[2](torch.dropout(hidden, 0.5, batch_index == 1)).sum())
+        for step in replica.iter_steps(1, accumulate=True):
+            for position, batch_index in enumerate(step.batch_indexes):
+                hidden = model[0](create_inputs(batch_index))
+                replica.backward(model[2](torch.dropout(hidden, 0.5, position == 1)).sum())
+            replica.submit_gradients()
 
 
 def assign_rate_after_last_batch():

@@ -129,7 +129,9 @@ def describe_torch_environment(optimizers: list[optim.Optimizer]) -> dict[str, s
         "torch": str(torch.__version__),
         "torch_cpu_capability": torch.backends.cpu.get_cpu_capability(),
         "torch_threads": str(torch.get_num_threads()),
-        "torch_matmul_precision": torch.get_float32_matmul_precision(),
+        # `get_float32_matmul_precision` raises after an assignment of one of these.
+        "torch_cuda_matmul_precision": str(torch.backends.cuda.matmul.fp32_precision),
+        "torch_cpu_matmul_precision": str(torch.backends.mkldnn.matmul.fp32_precision),  # type: ignore[attr-defined]
         "torch_flush_denormal": str(is_flushing_denormals()),
         "torch_mkldnn": str(torch.backends.mkldnn.enabled),
         "optimizer": ", ".join(type(optimizer).__name__ for optimizer in optimizers),

@@ -32,6 +32,7 @@ from epochfence.torch.determinism import (
     limit_threads,
 )
 from epochfence.torch.device.buckets import DeviceGradientBuckets
+from epochfence.torch.device.dtensor_generators import create_generator_tracker
 from epochfence.torch.device.mirror import create_state_arrays
 from epochfence.torch.model.buffer_reductions import BufferReductions
 from epochfence.torch.model.buffers import ModelBuffers
@@ -80,6 +81,7 @@ class TrainingState:
         self._modes = OptimizerModes(self.optimizers.members)
         model, self._max_grad_norm = unwrap_model(model), max_grad_norm
         self.parameters = ModelParameters(model)
+        create_generator_tracker(model)
         self.buffers = ModelBuffers(model, group, buffer_reductions)
         shares = self.optimizers.assign_parameters(self.parameters.named)
         optimized: dict[str, Tensor] = {

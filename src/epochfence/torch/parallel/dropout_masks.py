@@ -12,6 +12,7 @@ from torch.nn import functional
 from torch.overrides import TorchFunctionMode
 
 from epochfence.errors import ConfigurationError
+from epochfence.torch.device.dtensor_generators import has_shard_offsets
 from epochfence.torch.device.generators import get_torch_generator_states
 from epochfence.torch.parallel.parallelism import summarize_tensor
 from epochfence.torch.tensors import get_local_tensor
@@ -111,6 +112,8 @@ class DropoutMaskGuard(TorchFunctionMode):
                 _record_compiled_dropout()
             return result
         if func not in _OBSERVED_FUNCTIONS or torch.compiler.is_compiling():
+            return func(*args, **kwargs)
+        if args and has_shard_offsets(args[0]):
             return func(*args, **kwargs)
         digests = _compute_generator_digests()
         result = func(*args, **kwargs)
