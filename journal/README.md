@@ -407,6 +407,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Lists bypassed three further rules of the plain loop](lists-bypassed-checks.md)
 - [Loader workers and DataLoader subclasses did not behave as in torch](loader-iteration-ignored.md)
 - [Momentum from 0 ended the job without naming a remedy](late-momentum-refused.md)
+- [On a device, a process's first random draw for a shard differed](device-shard-noise-depended-on-process.md)
+- [On a device, correct dropout of a sharded DTensor was refused](device-dropout-was-refused.md)
 - [Other micro-batches repeated and skipped a stream's samples](stream-window-depended-on-micro-batches.md)
 - [The error for a wrapping optimizer blamed the loop](wrapped-optimizer-error.md)
 - [The launcher killed a program that saved its model](work-after-the-loop-killed.md)
@@ -428,6 +430,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [`override_hyperparameters` was repeated or ignored](override-repeated-or-ignored.md)
 - [`zero_grad()` before `accumulate` dropped all micro-batches but the last](zero-grad-before-accumulate-dropped-micro-batches.md)
 - [`zero_grad(set_to_none=False)` had no effect](zero-gradients-were-dropped.md)
+- [torch's current TF32 setting crashed every Replica](tf32-setting-crashed-replica.md)
 
 ### Disks, recovery and standbys
 
