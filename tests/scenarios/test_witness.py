@@ -152,15 +152,6 @@ def test_members_that_missed_their_release_make_the_next_service_read_the_seal()
     require_stall(runner, "A", "the witness may have")
 
 
-def test_stop_with_an_absent_store_releases_the_groups():
-    runner, store = start_job()
-    store.is_down = True
-    for group in range(3):
-        runner.job.operator.drain_group(group, force=True)
-    runner.run_script("sleep 30\nexpect A upload.error~unreachable upload.is_final=False")
-    assert not any(runner.job.iter_members())
-
-
 def test_next_holder_uploads_the_stripe_of_one_that_cannot_reach_the_store():
     runner, store = start_job(5, 3)
     store.unreachable_hosts = {"group-1", "group-3"}

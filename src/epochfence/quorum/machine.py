@@ -28,7 +28,7 @@ from epochfence.quorum.epochs import boundary, membership, operations
 from epochfence.quorum.epochs.removal import require_epoch_change, suspend_storage
 from epochfence.quorum.failover import forced_recovery, recovery
 from epochfence.quorum.failures import detector, links
-from epochfence.quorum.lifecycle import departures, stages, stopping
+from epochfence.quorum.lifecycle import departures, last_step, stages, stopping
 from epochfence.quorum.lifecycle.orphans import OrphanDetector, ParkedRanks
 from epochfence.quorum.replication import checkpoints, restore_points, transfers
 from epochfence.quorum.settings import QuorumSettings
@@ -116,6 +116,8 @@ class QuorumMachine:
         lower = Term(observed.counter, old.term.service_id)
         self._start_term(old.options, self.get_current_records(), lower, old.now)
         self.state.inherit_from(old)
+        if old.store.is_shutting_down:
+            self.start_shutdown()
         commands = [
             connection for group in old.groups for connection in group.departure.drain_connections
         ]
@@ -140,6 +142,11 @@ class QuorumMachine:
         if self._status is None or state.now - self._status[0] >= max_age:
             self._status = (state.now, status.create_status(state))
         return self._status[1]
+
+    def start_shutdown(self) -> None:
+        """Save no further step of a job with a store, and upload the last one."""
+        self.state.store.start_shutdown()
+        self.state.request_advance()
 
     def count_refusal(self) -> None:
         self.state.count_events(Counter.REFUSED_CONNECTIONS)
@@ -200,8 +207,10 @@ class QuorumMachine:
                 self._raise_term(state.term)  # The recovery returns to the parent's last step.
                 return
             departures.advance_departures(state)
+            last_step.advance_shutdown(state)
         exports.advance_exports(state)
         store.advance_store(state)
+        state.store.set_last_step(last_step.create_last_step_status(state))
         if required_term := store.find_required_term(state):
             self._raise_term(required_term)
             return

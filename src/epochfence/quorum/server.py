@@ -485,6 +485,11 @@ class QuorumServer:
         self._machine.handle_peer_answer(query.address, info, time.monotonic())
         self._execute_effects()
 
+    def start_shutdown(self) -> None:
+        """Call this on the server's event loop. `Status.last_step` then shows the result."""
+        self._machine.start_shutdown()
+        self._execute_effects()
+
     def _handle_index_result(self, result: IndexResult) -> None:
         self._machine.handle_index_result(result, time.monotonic())
         self._execute_effects()

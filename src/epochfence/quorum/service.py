@@ -346,6 +346,10 @@ class ServiceMachine:
         else:
             self._role.cancel_request(connection)
 
+    def start_shutdown(self) -> None:
+        if isinstance(self._role, QuorumMachine):
+            self._role.start_shutdown()
+
     def handle_index_result(self, result: IndexResult, now: float) -> None:
         if isinstance(self._role, QuorumMachine):
             self._role.handle_index_result(result, now)

@@ -364,7 +364,7 @@ def _create_checkpoint_status(point: RestorePoint, copy_count: int) -> Checkpoin
 def create_status(state: JobState) -> Status:
     epoch, commit = state.epoch, state.commit
     stall = find_stall(state)
-    step_seconds = state.history.get_step_seconds()
+    step_seconds, saved_step = state.history.get_step_seconds(), _get_known_saved_step(state)
     next_step = max(1, state.saved_step + 1)
     contributors = set(state.schedule.contributors if epoch else ())
     job = state.job or (epoch.job if epoch else None)
@@ -375,7 +375,7 @@ def create_status(state: JobState) -> Status:
         job_id=job.full_id if job else None,
         term=state.term.counter,
         epoch=state.epoch_number,
-        saved_step=_get_known_saved_step(state),
+        saved_step=saved_step,
         groups=epoch.groups if epoch else (),
         transfers=tuple(_create_transfer_status(g, step_seconds, len(learners)) for g in learners),
         stall_reason=stall[1] if stall else None,
@@ -446,5 +446,6 @@ def create_status(state: JobState) -> Status:
         waiting_group_limit=max(state.waiting_group_limit, count_proof_groups(state)),
         operation=_describe_operation(state),
         upload=create_upload_status(state),
+        last_step=state.store.last_step if saved_step is not None else None,
         counters={counter.value: count for counter, count in state.counters.items()},
     )

@@ -109,8 +109,9 @@ class Subscriptions:
         upload, job_key = status.upload, self._job_key
         self._is_uploading = upload is not None and upload.is_final
         self._upload_error = upload.error if upload and upload.step != status.saved_step else ""
+        self._head_url = upload.url if upload and upload.step == status.saved_step else None
         self._job_key = (
-            self._is_uploading,
+            *(self._is_uploading, status.last_step),
             *(status.job_id, status.epoch > 0, bool(status.saved_step), status.standbys),
             *(status.group_count, status.group_limit, status.min_replicas),
             *(
@@ -167,8 +168,10 @@ class Subscriptions:
             waiting_group_limit=status.waiting_group_limit,
             exporting_group=status.exporting_group,
             peers=self._summarize_peers(connection),
-            sealed_url=status.upload.url if status.upload and status.upload.is_sealed else None,
+            sealed_url=self._head_url,
             is_uploading=self._is_uploading,
+            has_store=status.upload is not None,
+            last_step=status.last_step,
             aggregator=self._find_aggregator(groups[0]) if groups else None,
             upload_error=self._upload_error,
             is_resuming=status.stall_kind == "recovering" and status.batch_count > 0,

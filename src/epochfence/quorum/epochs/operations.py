@@ -197,6 +197,7 @@ def _start_rollback(state: JobState, operation: JobOperation, command: RollBackJ
         stage_start_step=state.stage_start_step,
         stages=state.stages,
     )
+    state.store.set_parent_write(state.checkpoints.last_write)
     state.history.begin_rollback(point, command.skipped_batches, parent_job.id_offset)
     state.history.amend_commit(commit)
     state.checkpoints.adopt_checkpoint(point.commit.checkpoint, needs_repair=True)

@@ -5,6 +5,7 @@ import math
 from typing import NamedTuple
 
 from epochfence.protocol.records import Snapshot, Term
+from epochfence.protocol.status import LastStepStatus
 from epochfence.protocol.uploads import ExportLocation, StoreIndex, Upload, UploadLocation
 from epochfence.quorum.effects import AccessIndex, IndexResult
 from epochfence.quorum.state.storage import CheckpointWrite
@@ -12,6 +13,8 @@ from epochfence.quorum.state.storage import CheckpointWrite
 MIN_RETRY_SECONDS = 0.5
 MAX_INDEX_RETRY_SECONDS = 5.0
 MAX_UPLOAD_RETRY_SECONDS = 60.0
+MAX_FINAL_RETRY_SECONDS = 5.0
+MIN_FINAL_FAILURE_COUNT = 3
 SEAL_REQUEST_SECONDS = 1.0
 
 
@@ -103,7 +106,14 @@ class StoreState:
         self.retry_at = -math.inf
         self.final_snapshot: Snapshot | None = None
         """The leaving groups wait for the upload of this step."""
-        self.final_failure_count = 0
+        self.last_final_snapshot: Snapshot | None = None
+        """Unlike `final_snapshot`, it outlasts the release of those groups."""
+        self._final_failure_times: list[float] = []
+        self.parent_write: CheckpointWrite | None = None
+        """During a rollback's load, this is the write of the last saved step's checkpoint."""
+        self.is_shutting_down = False
+        """The service is about to exit, so it starts no epoch, and stores the last saved step."""
+        self.last_step: LastStepStatus | None = None
         self.reported_error = ""
         self.required_term: Term | None = None
         """The service must repeat its recovery in a higher term than this."""
@@ -150,17 +160,30 @@ class StoreState:
 
     def finish_upload(self) -> None:
         self.running, self.upload_error, self._failure_count = None, "", 0
+        self._final_failure_times.clear()  # The seal has its own timeout.
 
     def fail_upload(self, error: str, now: float) -> None:
         self.running, self.upload_error = None, error
         self._failure_count += 1
-        self.final_failure_count += 1
-        self.retry_at = now + _get_backoff_seconds(self._failure_count, MAX_UPLOAD_RETRY_SECONDS)
+        self._record_failure(now)
+        limit = MAX_FINAL_RETRY_SECONDS if self.final_snapshot else MAX_UPLOAD_RETRY_SECONDS
+        self.retry_at = now + _get_backoff_seconds(self._failure_count, limit)
 
-    def record_index_result(self, result: IndexResult, now: float) -> None:
+    def _record_failure(self, now: float) -> None:
+        if self.final_snapshot:
+            self._final_failure_times.append(now)
+
+    def has_final_upload_failed(self, timeout_seconds: float) -> bool:
+        """Only a failure can make this True, so an attempt that advances is never abandoned."""
+        times = self._final_failure_times
+        return len(times) >= MIN_FINAL_FAILURE_COUNT and times[-1] - times[0] >= timeout_seconds
+
+    def record_index_result(self, result: IndexResult, now: float, *, is_witness: bool) -> None:
+        """`is_witness` is False if a seal could be in another index than that of `result`."""
         self.view.record_result(result, now)
-        self.final_failure_count += bool(result.error)
-        if result.is_written and result.index and not result.index.is_sealed:
+        if result.error:
+            self._record_failure(now)
+        if is_witness and result.is_written and result.index and not result.index.is_sealed:
             self.may_be_sealed = False
 
     def require_term(self, term: Term) -> None:
@@ -193,7 +216,18 @@ class StoreState:
 
     def set_final_snapshot(self, snapshot: Snapshot | None) -> None:
         if snapshot != self.final_snapshot:
-            self.final_snapshot, self.final_failure_count = snapshot, 0
+            self.final_snapshot, self.retry_at = snapshot, -math.inf
+            self.last_final_snapshot = snapshot or self.last_final_snapshot
+            self._final_failure_times.clear()
+
+    def set_parent_write(self, write: CheckpointWrite | None) -> None:
+        self.parent_write = write
+
+    def set_last_step(self, last_step: LastStepStatus | None) -> None:
+        self.last_step = last_step
+
+    def start_shutdown(self) -> None:
+        self.is_shutting_down = True
 
     def record_reported_error(self, error: str) -> None:
         self.reported_error = error

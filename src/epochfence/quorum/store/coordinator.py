@@ -8,22 +8,34 @@ from epochfence.protocol.records import EpochRecord, JobRecord, StoreSettings, T
 from epochfence.protocol.status import UploadStatus
 from epochfence.quorum.effects import IndexResult
 from epochfence.quorum.epochs.quorums import FORCE_COMMAND
-from epochfence.quorum.state import JobState
+from epochfence.quorum.state import Group, JobState
 from epochfence.quorum.store import index as store_index
 from epochfence.quorum.store import resume, seal, uploads
 
-MAX_FINAL_FAILURE_COUNT = 3
-"""The leaving groups are released after this many failures. Their disks have the step."""
+MIN_FINAL_RETRY_SECONDS = 60.0
+"""The leaving groups are released once the store has failed for this long, or a longer
+`close_timeout`. Their disks have the step."""
+
+
+def _is_job_stopped(state: JobState) -> bool:
+    """Return whether groups have left on the head, and no epoch is about to need the witness."""
+    commit, store = state.history.logged_commit, state.store
+    if commit is None or store.last_final_snapshot != commit.value.snapshot:
+        return False
+    if state.change.proposal or state.history.unresolved_proposals:
+        return False
+    staying = (g for g in state.groups if state.is_responsive(g) and not g.departure.has_started)
+    return store.is_shutting_down or not any(map(state.has_step_left, staying))
 
 
 def select_store(state: JobState, job: JobRecord | None, records: Sequence[EpochRecord]) -> None:
-    """A witness in `records` overrides the options, unless only an upload can continue the job."""
+    """A witness in `records` overrides the options, unless the job needs only an upload."""
     settings = store_index.get_store_settings(state, job)
     url = settings.url if settings else None
     needs_upload = state.store.resumed_upload or (
         not state.is_recovered and resume.has_no_disk(state, job)
     )
-    if not (url and needs_upload):
+    if not (url and (needs_upload or _is_job_stopped(state))):
         url = next((witness[0] for r in records if (witness := r.job.witness)), url)
     state.store.select_url(url)
 
@@ -38,7 +50,9 @@ def handle_index_result(state: JobState, result: IndexResult) -> None:
     if result.request is state.store.view.request:
         if not result.error and result.index != state.store.view.index:
             state.recovery.evidence.discard_rounds()  # A proof must follow the term's write.
-        state.store.record_index_result(result, state.now)
+        witness = state.epoch.job.witness if state.epoch else None
+        location = (result.request.url, result.index.index_id if result.index else None)
+        state.store.record_index_result(result, state.now, is_witness=witness in (None, location))
         state.recovery.evidence.request_review()
         state.request_advance()
 
@@ -77,6 +91,7 @@ def _choose_settings(state: JobState, job: JobRecord) -> StoreSettings | None:
         is_claimed = view.index and view.index.term == state.term and not view.index.is_sealed
         return store_index.name_witness(state, job) if is_claimed else settings
     is_lost = view.is_known and not store_index.is_witness_of(state, job)
+    is_lost |= job.witness[0] != settings.url
     return settings if is_lost else replace(settings, witness_id=job.witness[1])
 
 
@@ -123,18 +138,20 @@ def advance_store(state: JobState) -> None:
     select_store(state, job, records)
     if store.view.url is None:
         return
-    head = state.commit.value.snapshot if state.commit else None
+    head = commit.value.snapshot if (commit := state.history.logged_commit) else None
     is_leaving = any(g.departure.has_started and not g.departure.has_ended for g in state.groups)
-    if store.final_snapshot != head or not is_leaving:
+    if store.final_snapshot != head or not (is_leaving or store.is_shutting_down):
         store.set_final_snapshot(None)
     uploads.cancel_obsolete_upload(state)
     is_blocked = bool(store_index.find_other_owner(state, job))
     is_blocked |= store_index.is_term_superseded(state)
-    store_index.read_index(state, refreshes=is_blocked)
+    # The index or its marker may have been deleted, which fails every upload.
+    store_index.read_index(state, refreshes=is_blocked or bool(store.upload_error))
     if is_blocked or store.view.index is None:
         store.cancel_upload()
         has_witness = any(each.witness for each in (job, *(record.job for record in records)))
-        if store.view.index is None and not has_witness:
+        # No epoch follows a stop to remove a lost witness. The new index is no witness.
+        if store.view.index is None and (store.final_snapshot or not has_witness):
             store_index.create_index(state)
     elif uploads.is_history_settled(state) and not _has_final_upload_failed(state):
         seal.advance_seal(state)
@@ -162,8 +179,13 @@ def find_required_term(state: JobState) -> Term | None:
 
 
 def _has_final_upload_failed(state: JobState) -> bool:
-    store = state.store
-    return bool(store.final_snapshot) and store.final_failure_count >= MAX_FINAL_FAILURE_COUNT
+    timeout_seconds = max(MIN_FINAL_RETRY_SECONDS, state.settings.close_timeout)
+    return state.store.has_final_upload_failed(timeout_seconds)
+
+
+def can_store_last_step(state: JobState, group: Group) -> bool:
+    """During a rollback's load, the disks have the checkpoint that preceded it."""
+    return state.is_at_head(group) or state.history.rollback is not None
 
 
 def upload_last_step(state: JobState) -> bool:
@@ -171,27 +193,51 @@ def upload_last_step(state: JobState) -> bool:
     store, job = state.store, state.job
     if store.view.url is None or job is None or not uploads.is_history_settled(state):
         return True
-    assert state.commit is not None
-    if store_index.find_other_owner(state, job) or store_index.is_term_superseded(state):
-        return True
     if store.final_snapshot is None:
         state.request_advance()
-    store.set_final_snapshot(state.commit.value.snapshot)
-    return not _is_final_upload_running(state)
+    store.set_final_snapshot(uploads.get_last_commit(state).value.snapshot)
+    return not is_final_upload_running(state)
 
 
-def _is_final_upload_running(state: JobState) -> bool:
-    if state.store.final_snapshot is None or _has_final_upload_failed(state):
+def is_final_upload_running(state: JobState) -> bool:
+    store, job = state.store, state.job
+    settings = store_index.get_store_settings(state, job)
+    if not (store.final_snapshot and settings and job) or _has_final_upload_failed(state):
         return False
-    view, settings = state.store.view, store_index.get_store_settings(state, state.job)
-    if (
-        settings is None
-        or settings.url != view.url
-        or (view.is_known and view.index is None and state.job and state.job.witness)
-    ):
+    if settings.url != store.view.url:
+        return _is_job_stopped(state)  # Then `select_store` changes the URL.
+    if store_index.find_other_owner(state, job) or store_index.is_term_superseded(state):
         return False
-    is_uploading = state.store.running is not None or not uploads.is_head_uploaded(state)
-    return is_uploading or seal.is_seal_due(state)
+    is_uploading = store.running is not None or not uploads.is_head_uploaded(state)
+    return is_uploading or seal.is_seal_due(state) or seal.needs_new_term(state)
+
+
+def describe_unstored_step(state: JobState) -> str:
+    """Return what the store lacks of the last saved step, or an empty string."""
+    settings, view = store_index.get_store_settings(state, state.job), state.store.view
+    if settings is None:
+        return ""
+    assert state.job is not None and state.epoch is not None
+    snapshot, cause = uploads.get_last_commit(state).value.snapshot, _find_error(state)
+    is_own_store = view.url == settings.url and not store_index.find_other_owner(state, state.job)
+    upload = store_index.get_newest_upload(state) if is_own_store else None
+    if view.index is None or upload is None or upload.snapshot != snapshot:
+        return (
+            f"saved step {snapshot.step} is only on the data directories, so keep them and repeat "
+            f"the command: {cause or f'no group that held it has uploaded it to {settings.url}'}"
+        )
+    if view.index.is_sealed or not settings.uses_witness:
+        return ""
+    text = (
+        f"saved step {snapshot.step} is uploaded to {settings.url}, but not sealed, so a resume "
+        f"without the data directories needs {FORCE_COMMAND}"
+    )
+    if uploads.is_history_settled(state) and store_index.is_witness_of(state, state.epoch.job):
+        return f"{text}; repeat the command: {cause or 'no group could confirm the stop'}"
+    return (
+        f"{text}; only a job that has saved steps since it began to use that index can seal it, "
+        "so train further, or accept that with --no-witness"
+    )
 
 
 def create_upload_status(state: JobState) -> UploadStatus | None:
@@ -205,7 +251,7 @@ def create_upload_status(state: JobState) -> UploadStatus | None:
         newest.step if newest else None,
         max(0.0, state.now + state.clock_offset - newest.time) if newest else None,
         store.running.upload.step if store.running else None,
-        _is_final_upload_running(state),
+        is_final_upload_running(state),
         _find_error(state),
         bool(state.epoch and state.epoch.job.witness),
         bool(newest and store.view.index and store.view.index.is_sealed),

@@ -26,18 +26,41 @@ def _list_confirming_groups(state: JobState) -> list[Group]:
     ]
 
 
-def is_seal_due(state: JobState) -> bool:
-    """Return whether the job has stopped on its newest upload, which is not sealed yet."""
-    store, epoch, upload = state.store, state.epoch, uploads.find_own_upload(state)
-    if not (store.final_snapshot and epoch and upload and store.view.index and state.commit):
+def _lacks_seal(state: JobState) -> bool:
+    """Return whether the job has stopped on its last saved step, and its witness is not sealed."""
+    store, epoch, rollback = state.store, state.epoch, state.history.rollback
+    if not (store.final_snapshot and epoch and store.view.index) or store.view.index.is_sealed:
         return False
-    if upload.commit.value != state.commit.value or not store_index.is_witness_of(state, epoch.job):
+    if not store_index.is_witness_of(state, epoch.job):
         return False
     if state.is_adopted_step_claimed or state.history.unresolved_proposals or state.change.proposal:
         return False
-    if state.recovery.is_forced or any(map(state.is_responsive, state.get_members())):
+    if rollback and rollback.parent_step > store.final_snapshot.step:  # It had an adopted step.
         return False
-    if store.view.index.is_sealed or not _list_confirming_groups(state):
+    return not (state.recovery.is_forced or any(map(state.is_responsive, state.get_members())))
+
+
+def _can_confirm_stop(state: JobState) -> bool:
+    return state.store.is_seal_confirmed(state.epoch_number) or bool(_list_confirming_groups(state))
+
+
+def needs_new_term(state: JobState) -> bool:
+    """Return whether the groups have all restarted, so that they confirm only after a recovery."""
+    if not (_lacks_seal(state) and witness.has_term_taken_effect(state)):
+        return False
+    assert state.epoch is not None
+    if state.history.rollback or _can_confirm_stop(state):
+        return False
+    groups = {g for g in state.get_responsive_ids() if not state.groups[g].departure.has_ended}
+    return not find_missing_old_quorum(state.create_quorum_view(), state.epoch.job, groups)
+
+
+def is_seal_due(state: JobState) -> bool:
+    """Return whether the job has stopped on its newest upload, which is not sealed yet."""
+    epoch, upload = state.epoch, uploads.find_own_upload(state)
+    if not (epoch and upload and _lacks_seal(state) and _can_confirm_stop(state)):
+        return False
+    if upload.commit.value != uploads.get_last_commit(state).value:
         return False
     return witness.has_term_taken_effect(state) or not find_missing_old_quorum(
         state.create_quorum_view(), epoch.job, state.recovery.reports.keys()
@@ -49,14 +72,19 @@ def confirm_stop(state: JobState, round_number: int) -> None:
     state.request_advance()
 
 
+def _request_confirmation(state: JobState) -> None:
+    """It precedes the upload, so that groups which repeat a failed upload need not confirm."""
+    if needs_new_term(state):
+        state.store.require_term(state.term)
+    elif (round_number := state.store.request_seal(state.epoch_number, state.now)) is not None:
+        request = ConfirmReport(round_number, precedes_seal=True)
+        state.send_message(_list_confirming_groups(state), request)
+
+
 def _write_seal(state: JobState) -> None:
     store, index = state.store, state.store.view.index
     assert index is not None and state.epoch is not None
-    if not store.is_seal_confirmed(state.epoch_number):
-        if (round_number := store.request_seal(state.epoch_number, state.now)) is not None:
-            request = ConfirmReport(round_number, precedes_seal=True)
-            state.send_message(_list_confirming_groups(state), request)
-    elif store_index.can_write_index(state):
+    if store.is_seal_confirmed(state.epoch_number) and store_index.can_write_index(state):
         # The run may have ended, and the schedule changed, since the upload began.
         *older, newest = index.uploads
         newest = replace(uploads.describe_head(state, newest.name), time=newest.time)
@@ -69,6 +97,8 @@ def advance_seal(state: JobState) -> None:
     """Call this only if the last known version of the index lets this term write it."""
     store, epoch, index = state.store, state.epoch, state.store.view.index
     assert epoch is not None and index is not None
+    if _lacks_seal(state) and not store.is_seal_confirmed(state.epoch_number):
+        _request_confirmation(state)
     if is_seal_due(state):
         _write_seal(state)
         return

@@ -9,7 +9,7 @@ SILENCE_SECONDS = 10.0
 """The stripe of a holder that is silent for this long is assigned to its next holder."""
 
 
-def _is_available(state: JobState, group: Group) -> bool:
+def is_available(state: JobState, group: Group) -> bool:
     is_heard = group.has_reported and state.get_silence(group) < SILENCE_SECONDS
     return is_heard and not group.departure.has_ended
 
@@ -29,7 +29,7 @@ def assign_stripes(state: JobState, transfer: StripeTransfer) -> str | None:
     """
     for group_id, assignment in list(transfer.assignments.items()):
         group = state.groups[group_id]
-        if group.session.connection != assignment.connection or not _is_available(state, group):
+        if group.session.connection != assignment.connection or not is_available(state, group):
             transfer.end_assignment(group_id, "it has disconnected or is silent")
     write, holders = transfer.write, transfer.write.holders
     assigned = {assignment.stripe_index for assignment in transfer.assignments.values()}
@@ -39,7 +39,7 @@ def assign_stripes(state: JobState, transfer: StripeTransfer) -> str | None:
         if failure_count >= min(STRIPE_COPY_COUNT, len(holders)):
             return transfer.last_error or f"no holder of its stripe {index} is connected"
         group = state.groups[holders[(index + failure_count) % len(holders)]]
-        if not _is_available(state, group):
+        if not is_available(state, group):
             transfer.skip_holder(index)
             state.request_advance()
         elif group.id not in busy:

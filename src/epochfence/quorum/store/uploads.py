@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from epochfence.protocol.records import StoreSettings
+from epochfence.protocol.records import CommitRecord, Snapshot, StoreSettings
 from epochfence.protocol.schedule import truncate_schedule
 from epochfence.protocol.uploads import (
     Upload,
@@ -13,18 +13,25 @@ from epochfence.quorum.replication import checkpoints
 from epochfence.quorum.state import JobState
 from epochfence.quorum.state.storage import CheckpointWrite
 from epochfence.quorum.store import index as store_index
-from epochfence.quorum.store.stripes import assign_stripes
+from epochfence.quorum.store.stripes import assign_stripes, is_available
+
+
+def get_last_commit(state: JobState) -> CommitRecord:
+    """During a rollback's load, that is the parent's, to which a stop returns the job."""
+    assert state.history.logged_commit is not None
+    return state.history.logged_commit
 
 
 def describe_head(state: JobState, name: str) -> Upload:
-    assert state.epoch is not None and state.commit is not None
-    snapshot = state.commit.value.snapshot
+    assert state.epoch is not None
+    commit, schedule = get_last_commit(state), (state.history.revision or state.epoch).schedule
+    snapshot = commit.value.snapshot
     return Upload(
         name,
         state.now + state.clock_offset,
         state.epoch,
-        replace(state.commit, checkpoint=snapshot, has_head_checkpoint=False),
-        truncate_schedule(state.schedule, snapshot.step + 1),
+        replace(commit, checkpoint=snapshot, has_head_checkpoint=False),
+        truncate_schedule(schedule, snapshot.step + 1),
     )
 
 
@@ -32,7 +39,7 @@ def is_history_settled(state: JobState) -> bool:
     """Return False while the head may belong to a job id that no epoch has recorded yet."""
     epoch, job = state.epoch, state.job
     is_recorded = epoch is not None and job is not None and epoch.job.full_id == job.full_id
-    return is_recorded and state.commit is not None and not state.history.rollback
+    return is_recorded and state.commit is not None
 
 
 def find_own_upload(state: JobState) -> Upload | None:
@@ -43,19 +50,15 @@ def find_own_upload(state: JobState) -> Upload | None:
 
 def is_head_uploaded(state: JobState) -> bool:
     newest = find_own_upload(state)
-    return newest is not None and newest.step >= state.saved_step
+    return newest is not None and newest.step >= get_last_commit(state).value.step
 
 
 def _is_upload_due(state: JobState, settings: StoreSettings) -> bool:
-    if is_head_uploaded(state):
+    if is_head_uploaded(state) or state.now < state.store.retry_at:
         return False
     if state.store.final_snapshot:
         return True
-    if (
-        state.now < state.store.retry_at
-        or checkpoints.is_short_of_space(state)
-        or state.change.causes
-    ):
+    if checkpoints.is_short_of_space(state) or state.change.causes or state.history.rollback:
         return False
     newest = find_own_upload(state)
     assert state.epoch is not None
@@ -66,21 +69,31 @@ def _is_upload_due(state: JobState, settings: StoreSettings) -> bool:
 
 def _find_head_write(state: JobState) -> CheckpointWrite | None:
     """Return the running or finished write of the head's checkpoint, and start it if necessary."""
-    assert state.commit is not None
-    table, head = state.checkpoints, state.commit.value.snapshot
-    is_stored = table.last_written == head and not state.store.upload_error
-    if table.write is None and not is_stored:
+    store, table, head = state.store, state.checkpoints, get_last_commit(state).value.snapshot
+    is_stored = table.last_written == head and not store.upload_error
+    if table.write is None and not (is_stored or state.history.rollback):
+        if store.final_snapshot and table.complete == head and not _has_holders(state, head):
+            table.request_repair()  # No later step is going to start another write.
         checkpoints.start_checkpoint(state)
-    return table.last_write if table.last_write and table.last_write.snapshot == head else None
+    write = store.parent_write if state.history.rollback else table.last_write
+    return write if write and write.snapshot == head else None
+
+
+def _has_holders(state: JobState, snapshot: Snapshot) -> bool:
+    """Return whether this term has written `snapshot`, with groups that can all upload it."""
+    write = state.checkpoints.last_write
+    if write is None or write.snapshot != snapshot:
+        return False
+    return all(is_available(state, state.groups[group]) for group in write.holders)
 
 
 def _start_upload(state: JobState) -> None:
-    store = state.store
+    store, step = state.store, get_last_commit(state).value.step
     if write := _find_head_write(state):
-        name = format_upload_name(state.saved_step, state.term, store.allocate_number())
+        name = format_upload_name(step, state.term, store.allocate_number())
         store.start_upload(describe_head(state, name), write)
     elif store.final_snapshot and state.checkpoints.write is None:
-        store.fail_upload(f"no group can write a checkpoint of step {state.saved_step}", state.now)
+        store.fail_upload(f"no group can write a checkpoint of step {step}", state.now)
 
 
 def _publish_upload(state: JobState, upload: Upload, settings: StoreSettings) -> None:
@@ -104,12 +117,12 @@ def cancel_obsolete_upload(state: JobState) -> None:
     if running is None:
         return
     assert state.job is not None
-    is_abandoned = state.history.rollback or running.upload.epoch.job.full_id != state.job.full_id
+    is_abandoned = running.upload.epoch.job.full_id != state.job.full_id
     is_final = store.final_snapshot == running.upload.snapshot
     is_blocking = (
-        bool(store.final_snapshot or checkpoints.is_short_of_space(state)) and not is_final
+        store.final_snapshot or state.history.rollback or checkpoints.is_short_of_space(state)
     )
-    if is_abandoned or is_blocking:
+    if is_abandoned or (is_blocking and not is_final):
         store.cancel_upload()
 
 

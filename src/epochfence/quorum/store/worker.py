@@ -9,7 +9,8 @@ from queue import SimpleQueue
 
 from epochfence.errors import EpochfenceError
 from epochfence.objectstore import index as store_index
-from epochfence.objectstore.client import open_store
+from epochfence.objectstore.client import ObjectStore, StoreError, open_store
+from epochfence.protocol.uploads import StoreIndex
 from epochfence.quorum.effects import AccessIndex, DeleteUploads, IndexResult
 
 logger = logging.getLogger(__name__)
@@ -40,7 +41,7 @@ class StoreWorker:
             request = self._requests.get()
             try:
                 result = self._access_index(request)
-            except EpochfenceError as error:
+            except (EpochfenceError, RuntimeError) as error:  # As at a limit on threads.
                 result = IndexResult(request, None, error=str(error))
             with suppress(RuntimeError):  # The loop is closed.
                 loop.call_soon_threadsafe(self._handle_result, result)
@@ -50,11 +51,17 @@ class StoreWorker:
         if request.index is not None:
             if (key := (request.url, request.index.index_id)) not in self._prepared_indexes:
                 self._check.check_store(store, is_index_new=request.expected is None)
-                store.write_object(store_index.get_marker_key(request.index.index_id), b"marker")
+                _write_marker(store, request.index)
                 self._prepared_indexes.add(key)
             if store_index.write_index(store, request.expected, request.index):
                 return IndexResult(request, request.index)
-        return IndexResult(request, store_index.read_index(store))
+        index = store_index.read_index(store)
+        if index and (request.url, index.index_id) in self._prepared_indexes:
+            # A rule that expires old objects deletes the marker. The holders report its absence.
+            with suppress(StoreError):
+                if store.read_object(store_index.get_marker_key(index.index_id)) is None:
+                    _write_marker(store, index)
+        return IndexResult(request, index)
 
     def start_deletion(self, request: DeleteUploads) -> None:
         """Do nothing during an earlier deletion. The next request covers the same uploads."""
@@ -65,6 +72,10 @@ class StoreWorker:
     def wait_for_deletion(self, timeout_seconds: float) -> None:
         if self._deletion:
             self._deletion.join(timeout_seconds)
+
+
+def _write_marker(store: ObjectStore, index: StoreIndex) -> None:
+    store.write_object(store_index.get_marker_key(index.index_id), b"marker")
 
 
 def _delete_uploads(request: DeleteUploads) -> None:

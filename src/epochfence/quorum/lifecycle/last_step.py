@@ -1,0 +1,47 @@
+"""Stores the last saved step before the service exits, and reports what is stored of it."""
+
+from epochfence.protocol.status import LastStepStatus, digest_checksums
+from epochfence.quorum.lifecycle import departures
+from epochfence.quorum.replication.checkpoints import get_head_holders
+from epochfence.quorum.state import JobState
+from epochfence.quorum.store import coordinator as store
+
+
+def advance_shutdown(state: JobState) -> None:
+    """The groups upload nothing without a service, so a later signal would be too late.
+
+    They stay connected, and a service that starts later continues the job with them.
+    """
+    if not state.store.is_shutting_down or state.commit is None or state.is_adopted_step_claimed:
+        return
+    state.change.drop_proposal()
+    for group in state.get_members():
+        departures.remove_at_head(state, group, "was stopped for the service's exit")
+    if (get_head_holders(state) or state.history.rollback) and departures.store_head(state):
+        store.upload_last_step(state)
+
+
+def create_last_step_status(state: JobState) -> LastStepStatus | None:
+    """Call this at the end of an advance. Before that, the next write may not have started."""
+    commit, table = state.history.logged_commit, state.checkpoints
+    if commit is None or not state.is_recovered:
+        return None
+    snapshot, write = commit.value.snapshot, table.last_write
+    is_stopping = state.store.is_shutting_down and not state.get_members()
+    is_leaving = any(g.departure.has_started and not g.departure.has_ended for g in state.groups)
+    is_storing = table.write is not None or store.is_final_upload_running(state)
+    is_pending = (is_stopping or is_leaving) and is_storing
+    staying = (g for g in state.groups if state.is_responsive(g) and not g.departure.has_started)
+    if not (is_pending or is_stopping) and any(
+        group.is_member or store.can_store_last_step(state, group) for group in staying
+    ):
+        return None
+    checkpoints = (commit.checkpoint, table.complete, table.last_written)
+    return LastStepStatus(
+        snapshot.step,
+        digest_checksums(snapshot.checksums),
+        is_pending,
+        has_written_stripe=bool(write and write.snapshot == snapshot and write.written_count),
+        lacks_checkpoint=not (commit.has_head_checkpoint or snapshot in checkpoints),
+        store_error=store.describe_unstored_step(state),
+    )
