@@ -1,5 +1,6 @@
 """Prints the result of each argument's configuration, in one process since imports take seconds."""
 
+import faulthandler
 import json
 import os
 import subprocess
@@ -69,6 +70,7 @@ def check_export(expected_model):
     torch.testing.assert_close(model.state_dict(), expected_model.state_dict(), rtol=0, atol=0)
 
 
+faulthandler.dump_traceback_later(200)  # After a timeout, the log then shows where it waited.
 os.environ.update(RANK="0", LOCAL_RANK="0", GLOO_SOCKET_IFNAME="lo")
 store = torch.distributed.HashStore()
 torch.distributed.init_process_group("gloo", store=store, rank=0, world_size=1)
