@@ -206,3 +206,15 @@ def test_chown_before_a_start_leaves_no_copy(tmp_path, option):
     run_leader(tmp_path, ADMITTED, create_progress(1))
     run_shell(tmp_path, f"chown {option} {os.getuid()} disk")
     check_promise(not run_leader(tmp_path))
+
+
+@pytest.mark.parametrize(
+    ("command", "has_copied_files"),
+    [("mv disk original && cp -a original disk", True), ("chmod -R u+rw disk", False)],
+)
+def test_change_time_alone_shows_no_copied_files(tmp_path, command, has_copied_files):
+    run_leader(tmp_path, ADMITTED, create_progress(1))
+    run_shell(tmp_path, command)
+    for _ in range(2):
+        with closing(DiskStore(tmp_path / "disk")) as store, closing(RecordFiles(store)) as records:
+            assert (records.is_copy, records.has_copied_files) == (True, has_copied_files)

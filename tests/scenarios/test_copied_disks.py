@@ -196,3 +196,38 @@ def test_group_that_returns_to_the_originals_of_a_moved_job_forks_no_history():
 def test_seeds_with_file_copies_keep_every_promise(seed_offset):
     results = [simulate_seed(FIRST_FILE_COPY_SEED + seed_offset + index) for index in range(10)]
     assert not [(result.seed, result.failure) for result in results if result.failure]
+
+
+def test_copies_need_a_force_if_one_of_them_is_older_than_the_others():
+    start_job(3, 2).run_script("""
+        copy-disk 2
+        save-steps A 0,1,2 5
+        restore-disk 2
+        power-off A,0,1
+        mark-copied 0,1,2
+        start A,0,1,2
+        force-unproven A 'are copies'
+        save-steps A 0,1,2
+    """)
+
+
+def test_few_copies_drop_no_saved_step_under_the_same_id():
+    """The three holders of a chunk are copies that end one step before the lost log."""
+    runner = start_job(7, 4)
+    runner.run_script("wait A saved_step=20")
+    holders = runner.job.invariants.last_epoch.holders
+    copies, others = (",".join(map(str, groups)) for groups in (holders[:3], holders[3:]))
+    runner.run_script(f"""
+        {repeat_command("copy-disk", copies)}
+        sleep 0.05
+        hold A 0,1,2,3,4,5,6 Directive
+        wait A saved_step=21
+        lose-disk A
+        release A
+        power-off {others}
+        {repeat_command("restore-disk", copies)}
+        mark-copied {copies}
+        start A,0,1,2,3,4,5,6
+        sleep 45
+        expect A stall_kind=missing_data 'stall_reason~step 21 may have been saved'
+    """)

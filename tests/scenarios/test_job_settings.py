@@ -1,5 +1,7 @@
 """The job's record carries its settings to every later service."""
 
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 from scenarios.runner import ScenarioRunner
@@ -121,3 +123,21 @@ def test_close_timeout_limits_the_wait_for_a_learner(close_timeout):
         sleep 2
         expect-sent A 0 Release 1
     """)
+
+
+@pytest.mark.parametrize("fault", ["kill", "lose-disk"])
+def test_run_without_steps_records_its_settings(fault):
+    runner = ScenarioRunner(seed=0)
+    runner.run_script("job group_count=3 min_replicas=2 final_step=5\nstart A,0,1,2\nsleep 10")
+    job, inherited = runner.job, runner.job.settings
+    job.settings = dataclasses.replace(inherited, retained_checkpoints=10)
+    runner.run_script("kill A")
+    for members in job.members:
+        members[0].has_exited_cleanly = False
+    runner.run_script(f"start A,0,1,2\nsleep 10\nexpect A epoch=1 saved_step=5\n{fault} A")
+    assert not any(job.iter_members())
+    job.settings = dataclasses.replace(inherited, inherited_settings=("retained_checkpoints",))
+    job.final_step = 100
+    job.operator.restart_processes([0, 1, 2])
+    runner.run_script("save-steps A 0,1,2")
+    assert job.invariants.last_epoch.job.settings["retained_checkpoints"] == 10

@@ -46,26 +46,6 @@ def check_no_step_is_saved(runner, service_index):
     assert status.stall_kind == "recovering"
 
 
-@parametrize_trigger("fault", "kill", "lose-disk", "only the service's log records the conflict")
-def test_conflict_outlasts_its_service_while_the_holder_is_absent(fault):
-    runner = ScenarioRunner(seed=0)
-    runner.run_script("job group_count=4 min_replicas=3\nstart A,0,1,2,3\nsave-steps A 0,1,2,3")
-    runner.run_script("\n".join(f"copy-disk {node}" for node in "A012"))
-    runner.run_script("save-steps A 0,1,2,3 10\npower-off 3")
-    runner.run_script("\n".join(f"restore-disk {node}" for node in "A012"))
-    runner.run_script(f"""
-        abandon-history
-        start A,0,1,2
-        save-steps A 0,1,2
-        start 3
-        wait A 'stall_reason~lacks saved steps of group 3'
-        power-off 3
-        {fault} A
-        start A
-    """)
-    check_no_step_is_saved(runner, 0)
-
-
 @parametrize_trigger("groups", "1", "1,2", "neither machine knows that it was replaced")
 def test_machines_that_were_replaced_from_copies_save_no_step(groups):
     def repeat_command(command):

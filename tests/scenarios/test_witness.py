@@ -219,7 +219,9 @@ def test_standbys_do_not_take_over_from_a_service_that_waits_for_the_store(fault
     store.is_down, store.index = (True, store.index) if fault == "outage" else (False, None)
     runner.run_script("start A,0,1,2")
     require_stall(runner, "A", "recovering: the witness may have", "recover --force")
-    runner.run_script("expect A term=2\nforce A\nsave-steps A 0,1,2")
+    runner.run_script("expect A term=2")
+    store.is_down = False
+    runner.run_script(f"{'force A' * (fault != 'outage')}\nsave-steps A 0,1,2\nexpect A term=2")
 
 
 def test_standbys_do_not_repeat_a_takeover_that_the_witness_has_refuted():

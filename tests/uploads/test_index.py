@@ -10,6 +10,7 @@ from uploads.stores import SESSION_TOKEN
 
 from epochfence import ConfigurationError
 from epochfence.objectstore import index as store_index
+from epochfence.objectstore import rebuilding
 from epochfence.objectstore.client import StoreError, open_store
 from epochfence.protocol.records import Term
 from epochfence.protocol.uploads import StoreIndex, format_upload_name, normalize_store_url
@@ -61,7 +62,7 @@ def test_write_does_not_restore_a_deleted_index(store):
 
 @pytest.mark.parametrize(
     ("old", "new", "message"),
-    [(b"first", b"firsT", "is corrupt"), (b'"format":1', b'"format":2', "has format=2")],
+    [(b"first", b"firsT", "is corrupt"), (b'"format":2', b'"format":3', "has format=3")],
 )
 def test_unreadable_index_is_an_error(store, old, new, message):
     write_versions(store, 2)
@@ -76,7 +77,7 @@ def test_deletion_keeps_published_and_later_uploads(store):
     names = [format_upload_name(7, *order) for order in orders]
     for name in [*names, "notes"]:
         store.write_object(f"uploads/{name}/rank-0/chunk-0", b"data")
-    store_index.delete_obsolete_uploads(store, [names[0], names[2]])
+    rebuilding.delete_obsolete_uploads(store, [names[0], names[2]])
     assert set(store.list_names("uploads")) == {names[0], *names[2:], "notes"}
 
 

@@ -152,7 +152,7 @@ def test_job_killed_in_an_upload_resumes_from_the_one_before_and_deletes_the_tor
 def test_repeated_command_of_a_finished_job_needs_no_disk(workspace):
     url = f"file://{workspace.directory}/store"
     for directory in ("first", "second"):
-        options = (f"--export-dir=exports-{directory}", "--export-interval=3600")
+        options = (f"--export-dir=exports-{directory}", "--export-interval=3600", "--run-id=run-1")
         workspace.run_command(*list_run_arguments(url, *options, directory=directory, steps=5))
         assert (workspace.directory / f"exports-{directory}/final-step-5").is_dir()
     assert [event.weight for event in workspace.get_events("finished")] == [-5] * 6

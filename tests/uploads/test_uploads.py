@@ -139,7 +139,8 @@ def test_job_repeats_index_writes_that_fail_or_lose_their_response(workspace, s3
     url = s3_server.create_bucket()
     for steps in (3, 6):
         s3_server.index_faults = [fault, None] * 20
-        workspace.run_command(*list_run_arguments(url, directory=f"data-{steps}", steps=steps))
+        arguments = list_run_arguments(url, "--run-id=1", directory=f"data-{steps}", steps=steps)
+        workspace.run_command(*arguments)
         assert len(s3_server.index_faults) < 38
         assert read_index(open_store(url, 60)).is_sealed
         assert export_weight(workspace, url)[1] == -steps

@@ -17,6 +17,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from epochfence.checkpoint import uploaded
+from epochfence.checkpoint.abandoned import mark_abandoned
 from epochfence.checkpoint.file import (
     create_tensor_views,
     find_any_rank_info,
@@ -128,12 +129,14 @@ def _delete_interrupted_exports(output: Path) -> None:
 def rename_abandoned_export(
     output: Path, info: ExportInfo, *, requires_all_ranks: bool = False
 ) -> None:
-    """Free the name `output` if it has another state for the job and step of `info`.
+    """Free the name `output` if it has another state for the lineage and step of `info`.
 
     A job repeats its steps after its data directories are restored from a backup.
     """
     stored = find_any_rank_info(output)
-    if stored is None or (stored.job_id, stored.step) != (info.job_id, info.step):
+    if stored is None or stored.step != info.step:
+        return
+    if get_lineage_id(stored.job_id) != get_lineage_id(info.job_id):
         return
     if stored.checksums != info.checksums:
         reason = "the state of an abandoned history"
@@ -141,8 +144,7 @@ def rename_abandoned_export(
         reason = f"no complete files of the ranks {ranks}"
     else:
         return
-    abandoned = output.rename(output.with_name(f"abandoned-{output.name}-{uuid.uuid4().hex[:8]}"))
-    logger.warning("%s had %s, and is now %s", output, reason, abandoned)
+    mark_abandoned(output, reason)
 
 
 @contextmanager

@@ -10,7 +10,7 @@ from epochfence.checkpoint.weights import list_chunks
 from epochfence.errors import ConfigurationError
 from epochfence.objectstore.chunks import REQUEST_TIMEOUT_SECONDS, UploadedShard, transfer_chunks
 from epochfence.objectstore.client import open_store
-from epochfence.objectstore.index import read_index
+from epochfence.objectstore.rebuilding import read_uploads
 from epochfence.protocol.schedule import find_batch_position, list_quarantined_batches
 from epochfence.protocol.uploads import Upload, UploadLocation
 from epochfence.state.memory import allocate_buffer
@@ -18,12 +18,11 @@ from epochfence.state.memory import allocate_buffer
 
 def find_upload(url: str, step: int | None = None) -> Upload:
     """Return the newest upload, or the newest one of `step`."""
-    index = read_index(open_store(url, REQUEST_TIMEOUT_SECONDS))
-    if index is None or not index.uploads:
+    if not (stored := read_uploads(open_store(url, REQUEST_TIMEOUT_SECONDS))):
         raise ConfigurationError(f"{url} has no complete upload")
-    if uploads := [each for each in index.uploads if step in (None, each.step)]:
+    if uploads := [each for each in stored if step in (None, each.step)]:
         return uploads[-1]
-    steps = ", ".join(str(each.step) for each in index.uploads)
+    steps = ", ".join(str(each.step) for each in stored)
     raise ConfigurationError(f"{url} has no upload of step {step}; its steps are: {steps}")
 
 

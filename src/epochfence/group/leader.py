@@ -69,6 +69,9 @@ class RecordStore(Protocol):
     @property
     def is_copy(self) -> bool: ...
 
+    @property
+    def has_copied_files(self) -> bool: ...
+
     def load_records(self) -> tuple[HardState, ProgressRecord]: ...
 
     def write_record(

@@ -44,6 +44,11 @@ class RecordFiles:
         """Whether the files were copied or restored since their last acknowledgement."""
         return self._origin.is_copy
 
+    @property
+    def has_copied_files(self) -> bool:
+        """Whether `is_copy` rests on more than a change time."""
+        return self._origin.has_copied_files
+
     def load_records(self) -> tuple[HardState, ProgressRecord]:
         membership, progress = self._membership.load(), self._progress.load()
         if membership is None:

@@ -52,6 +52,7 @@ class LeaderIdentity:
     has_current_disk: bool = False
     has_exclusive_service: bool = False
     has_copied_disk: bool = False
+    has_copied_files: bool = False
     left_run_number: int | None = None
     """This is the run that the program's previous Replica has left by its close."""
 
@@ -236,6 +237,7 @@ class ServiceSession:
             transfer = replace(transfer, state="aborted", reason=reason)
         commit = self._last_commit
         domains = tuple(join.failure_domain for join in joins)
+        is_unchanged = context.progress.acknowledgement in (None, self._loaded_acknowledgement)
         return messages.Report(
             membership,
             context.progress,
@@ -270,10 +272,8 @@ class ServiceSession:
             finished_step=context.finished_step,
             may_be_sealed=bool(epoch_number) and context.sealed_epoch == context.membership.epoch,
             stages=self._ranks.get_stages(),
-            has_copied_disk=(
-                self._identity.has_copied_disk
-                and context.progress.acknowledgement in (None, self._loaded_acknowledgement)
-            ),
+            has_copied_disk=self._identity.has_copied_disk and is_unchanged,
+            has_copied_files=self._identity.has_copied_files and is_unchanged,
         )
 
     def send_due_reports(self, role: StepDriver | HealDriver | None, is_broken: bool) -> None:

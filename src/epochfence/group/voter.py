@@ -87,6 +87,7 @@ class VoterMachine:
             final_step=NO_STEP,
             has_current_disk=self._identity.has_current_disk,
             has_copied_disk=self._identity.has_copied_disk,
+            has_copied_files=self._identity.has_copied_files,
         )
 
     def _set_membership(self, membership: HardState) -> list[VoterEffect]:
@@ -111,7 +112,9 @@ class VoterMachine:
             case ServiceInfo():
                 self._is_service_working = message.is_working
             case messages.ConfirmReport():
-                return [SendToService(session, messages.ReportConfirmed(message.round_number))]
+                effects = self._set_membership(replace(self._membership, conflict=message.conflict))
+                confirmation = messages.ReportConfirmed(message.round_number)
+                return [*effects, SendToService(session, confirmation)]
             case messages.Propose():
                 if membership := record_proposal(self._membership, message, self._identity.group):
                     answer = SendToService(

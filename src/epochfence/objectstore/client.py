@@ -118,8 +118,17 @@ class DirectoryStore:
     def __init__(self, url: str) -> None:
         self.url, self._root = url, Path(url.removeprefix("file://"))
 
+    def _check_parent(self) -> None:
+        """An absent mount would look like the empty store of a new job."""
+        if not self._root.parent.is_dir():
+            raise NotADirectoryError(
+                f"its parent directory {self._root.parent} does not exist; mount its file system, "
+                "or create that directory"
+            )
+
     @contextmanager
     def _write_temporary_file(self, path: Path, data: bytes) -> Iterator[Path]:
+        self._check_parent()
         _create_directory(path.parent)
         temporary = path.with_name(f".{path.name}.{uuid.uuid4().hex}")
         try:
@@ -154,6 +163,7 @@ class DirectoryStore:
 
     def list_names(self, prefix: str) -> list[str]:
         with _translate_errors(self.url), suppress(FileNotFoundError):
+            self._check_parent()
             return [name for name in os.listdir(self._root / prefix) if not name.startswith(".")]
         return []
 

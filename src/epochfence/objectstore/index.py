@@ -7,17 +7,18 @@ conditional write which S3, Google Cloud Storage and network file systems all ha
 import re
 import threading
 import uuid
-from collections.abc import Collection
 from contextlib import suppress
+from typing import TypeVar
 
 import msgspec
 import xxhash
 
 from epochfence.objectstore.client import ObjectStore, StoreError
 from epochfence.protocol.records import Record
-from epochfence.protocol.uploads import StoreIndex, parse_upload_order
+from epochfence.protocol.uploads import StoreIndex
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+"""An object of format 2 has its envelope twice, so that it survives a flipped bit."""
 INDEX_PREFIX = "index"
 UPLOADS_PREFIX = "uploads"
 PROBES_PREFIX = "probes"
@@ -30,6 +31,19 @@ RETAINED_VERSION_COUNT = 8
 """A listing is not atomic, and must not miss every recent version."""
 READ_ATTEMPT_COUNT = 3
 _VERSION_NAME = re.compile(r"(\d{12})\.json")
+_RecordT = TypeVar("_RecordT", bound=Record)
+
+
+class CorruptRecordError(StoreError):
+    """No copy in an object matches its checksum."""
+
+
+class CorruptIndexError(CorruptRecordError):
+    """The last of `versions` is corrupt."""
+
+    def __init__(self, message: str, versions: list[int]) -> None:
+        super().__init__(message)
+        self.versions = versions
 
 
 class _Envelope(Record, frozen=True):
@@ -47,20 +61,29 @@ def _list_versions(store: ObjectStore) -> list[int]:
     return sorted(int(match[1]) for match in matches if match)
 
 
-def _encode_index(index: StoreIndex) -> bytes:
-    data = msgspec.json.encode(index)
+def encode_record(record: Record) -> bytes:
+    data = msgspec.json.encode(record)
     checksum = xxhash.xxh3_128_hexdigest(data)
-    return msgspec.json.encode(_Envelope(FORMAT_VERSION, checksum, msgspec.Raw(data)))
+    return 2 * (msgspec.json.encode(_Envelope(FORMAT_VERSION, checksum, msgspec.Raw(data))) + b"\n")
 
 
-def _decode_index(data: bytes, name: str) -> StoreIndex:
-    with suppress(msgspec.DecodeError, UnicodeDecodeError):
-        envelope = msgspec.json.decode(data, type=_Envelope)
-        if envelope.format != FORMAT_VERSION:
-            raise StoreError(f"{name} has format={envelope.format}, expected {FORMAT_VERSION}")
-        if xxhash.xxh3_128_hexdigest(bytes(envelope.index)) == envelope.checksum:
-            return msgspec.json.decode(envelope.index, type=StoreIndex)
-    raise StoreError(f"{name} is corrupt")
+def decode_record(data: bytes, record_type: type[_RecordT], name: str) -> _RecordT:
+    middle, formats = len(data) // 2, []
+    for copy in (data[:middle], data[middle:], data):
+        with suppress(msgspec.DecodeError, UnicodeDecodeError):
+            envelope = msgspec.json.decode(copy, type=_Envelope)
+            if not 1 <= envelope.format <= FORMAT_VERSION:
+                formats.append(envelope.format)
+            elif xxhash.xxh3_128_hexdigest(bytes(envelope.index)) == envelope.checksum:
+                return msgspec.json.decode(envelope.index, type=record_type)
+    if formats:
+        raise StoreError(f"{name} has format={formats[0]}, expected {FORMAT_VERSION}")
+    raise CorruptRecordError(f"{name} is corrupt")
+
+
+def read_version(store: ObjectStore, version: int) -> StoreIndex | None:
+    data = store.read_object(key := _get_key(version))
+    return None if data is None else decode_record(data, StoreIndex, f"{store.url}/{key}")
 
 
 def read_index(store: ObjectStore) -> StoreIndex | None:
@@ -68,10 +91,15 @@ def read_index(store: ObjectStore) -> StoreIndex | None:
     for _ in range(READ_ATTEMPT_COUNT):
         if not (versions := _list_versions(store)):
             return None
-        key = _get_key(versions[-1])
-        if (data := store.read_object(key)) is not None:
-            return _decode_index(data, f"{store.url}/{key}")
-    raise StoreError(f"{store.url} lists {key}, but does not return it")
+        try:
+            if index := read_version(store, versions[-1]):
+                return index
+            failure = StoreError(
+                f"{store.url} lists {_get_key(versions[-1])}, but does not return it"
+            )
+        except CorruptRecordError as error:  # The bits may have flipped in transit.
+            failure = CorruptIndexError(str(error), versions)
+    raise failure
 
 
 def _count_successful_probes(store: ObjectStore) -> int:
@@ -130,9 +158,14 @@ def get_marker_key(index_id: str) -> str:
 def write_index(store: ObjectStore, expected: StoreIndex | None, index: StoreIndex) -> bool:
     """Return True only if `index` has replaced `expected`, and was then the newest version."""
     assert index.version == (expected.version + 1 if expected else 0)
-    if read_index(store) != expected:
-        return False
-    if not store.create_object(_get_key(index.version), _encode_index(index)):
+    with suppress(CorruptIndexError):
+        return read_index(store) == expected and create_version(store, index)
+    return False
+
+
+def create_version(store: ObjectStore, index: StoreIndex) -> bool:
+    """Return True only if this call has created `index`, and it was then the newest version."""
+    if not store.create_object(_get_key(index.version), encode_record(index)):
         return False
     versions = _list_versions(store)
     # A writer that was paused may have created a version that a later writer had deleted.
@@ -141,15 +174,3 @@ def write_index(store: ObjectStore, expected: StoreIndex | None, index: StoreInd
     with suppress(StoreError):  # The next write repeats the deletion.
         store.delete_objects([_get_key(each) for each in versions[:-RETAINED_VERSION_COUNT]])
     return True
-
-
-def delete_obsolete_uploads(store: ObjectStore, published_names: Collection[str]) -> None:
-    """Delete the other uploads, complete or torn, that were started before a published one.
-
-    No service can publish those any more. A later one may still be running.
-    """
-    newest = max(filter(None, map(parse_upload_order, published_names)))
-    for name in store.list_names(UPLOADS_PREFIX):
-        order = parse_upload_order(name)
-        if order is not None and order < newest and name not in published_names:
-            store.delete_prefix(f"{UPLOADS_PREFIX}/{name}")

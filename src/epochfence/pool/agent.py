@@ -8,13 +8,18 @@ from epochfence.protocol.records import HardState
 MAX_RECORDED_POSITIONS = 64
 
 
-def apply_assignment(record: MachineRecord, assignment: AssignMachine) -> MachineRecord:
-    """Return the next record. A machine stops its members before it syncs another position."""
+def is_assignment_stale(record: MachineRecord, assignment: AssignMachine) -> bool:
+    """The fence: the sender has another job, or has missed an epoch that this machine was in."""
     is_foreign = None not in (record.job_id, assignment.job_id) and (
         record.job_id != assignment.job_id
     )
-    if is_foreign or assignment.epoch < max(record.recorded_epochs.values(), default=(0, 0)):
-        return record  # The fence: the sender has missed an epoch that this machine was in.
+    return is_foreign or assignment.epoch < max(record.recorded_epochs.values(), default=(0, 0))
+
+
+def apply_assignment(record: MachineRecord, assignment: AssignMachine) -> MachineRecord:
+    """Return the next record. A machine stops its members before it syncs another position."""
+    if is_assignment_stale(record, assignment):
+        return record
     epochs = record.recorded_epochs
     if assignment.is_recorded and record.position is not None:
         newest = sorted((epochs | {record.position: assignment.epoch}).items(), key=lambda e: e[1])

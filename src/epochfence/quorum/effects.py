@@ -86,6 +86,8 @@ class IndexResult:
     request: AccessIndex
     index: StoreIndex | None
     error: str = ""
+    has_unlisted_uploads: bool = False
+    """The store has no index, but uploads without the records from which one is rebuilt."""
 
     @property
     def is_written(self) -> bool:

@@ -27,8 +27,8 @@ from epochfence.system.directories import create_directory, sync_directory
 from epochfence.system.directory_lock import DirectoryLock, DirectoryLockedError
 
 logger = logging.getLogger(__name__)
-FORMAT_VERSION = 8
-"""Each version (1, 2, 4, 7, 8) has an odd number of set bits, so a flipped bit yields none."""
+FORMAT_VERSION = 11
+"""Each version (1, 2, 4, 7, 8, 11) has an odd number of set bits, so a flipped bit yields none."""
 ORIGIN_FILE_NAME = "origin"
 """An empty file that is never written. No copy of it has its inode's change time."""
 RETAINED_RECORD_COUNT = 100_000

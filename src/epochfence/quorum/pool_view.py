@@ -12,7 +12,12 @@ def _has_closed(state: JobState, group: Group) -> bool:
 
 
 def _find_retention(state: JobState) -> tuple[tuple[int, ...], int] | None:
-    """Until a fork has saved a step, a fault returns the job to its parent's files."""
+    """Until a fork has saved a step, a fault returns the job to its parent's files.
+
+    A service without its members may be superseded, and have missed a rollback and its files.
+    """
+    if sum(map(state.is_responsive, state.get_members())) < state.settings.min_replicas:
+        return None
     retention, commit = state.checkpoints.retention, state.commit
     is_current = commit is not None and commit.epoch == state.epoch_number
     if not (is_current and retention.checkpoint_steps) or state.history.rollback:

@@ -27,6 +27,7 @@ from epochfence.quorum.effects import (
     Send,
 )
 from epochfence.quorum.failover.peers import Peers
+from epochfence.quorum.failover.recovery import record_pool_machine
 from epochfence.quorum.failover.standby import Election, find_obstacle, get_saved_position
 from epochfence.quorum.machine import PAUSE_SECONDS, QuorumMachine
 from epochfence.quorum.pool_view import create_job_view
@@ -202,6 +203,8 @@ class ServiceMachine:
 
     def _handle_pool_message(self, connection: int, message: MachineReport | CordonMachine) -> None:
         pool, now = self._pool, self._now
+        if self.state and isinstance(message, MachineReport):
+            record_pool_machine(self.state, message)
         if self.state is None and self._peers.has_working_peer:
             self._send_reply(connection, self.create_info())
         elif isinstance(message, CordonMachine):

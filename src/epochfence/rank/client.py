@@ -174,6 +174,7 @@ class MemberClient:
                 highest_group=settings.highest_group,
                 has_current_disk=memory.is_current,
                 has_copied_disk=memory.is_copy,
+                has_copied_files=memory.has_copied_files,
                 has_exclusive_service=settings.has_exclusive_service,
                 left_run_number=settings.left_run_number,
             )

@@ -81,13 +81,20 @@ def apply_disk_evidence(
     return remaining
 
 
-def _has_refuting_copy(claim: Claim, step: int, reports: Mapping[int, Report]) -> bool:
-    """Return whether a possible copy ends just before `claim`, and no disk is absent or empty."""
+def _has_refuting_copy(
+    claim: Claim, step: int, job: JobRecord, reports: Mapping[int, Report]
+) -> bool:
+    """Return whether a possible copy ends just before `claim`, and no disk is absent or empty.
+
+    Copied files refute nothing under the job's id, which `min_replicas` of them change.
+    """
+    has_new_id = sum(report.has_copied_files for report in reports.values()) >= job.min_replicas
     has_refutation = False
     for report in map(reports.get, claim.groups):
         if not (report and 0 < report.membership.first_epoch <= claim.epoch):
             return False
-        if report.has_copied_disk or claim.is_log_missing:
+        may_refute = has_new_id or not report.has_copied_files
+        if may_refute and (report.has_copied_disk or claim.is_log_missing):
             last = record.order if (record := report.progress.acknowledgement) else (0, NO_STEP, 0)
             has_previous_step = claim.is_first_step or last[:2] >= (claim.epoch, step - 1)
             has_refutation |= has_previous_step and last < (claim.epoch, step, claim.attempt)
@@ -98,7 +105,7 @@ def is_update_refuted(
     claim: Claim, step: int, epoch: EpochRecord, reports: Mapping[int, Report]
 ) -> bool:
     """Return whether too many disks are lost for that of the refuting group to be old as well."""
-    if claim.refuting_group is None and not _has_refuting_copy(claim, step, reports):
+    if claim.refuting_group is None and not _has_refuting_copy(claim, step, epoch.job, reports):
         return False
     lacking = set() if claim.refuting_group is None else {claim.refuting_group}
     for group in reports.keys() & claim.groups:

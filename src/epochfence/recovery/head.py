@@ -4,12 +4,15 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from epochfence.protocol.adoption import find_adopted_step
 from epochfence.protocol.records import (
     NO_STEP,
     AdoptedStep,
     CommitRecord,
     EpochRecord,
+    JobRecord,
     ScheduleRevision,
     find_newest_revision,
 )
@@ -64,6 +67,7 @@ def _get_commit_order(commit: CommitRecord) -> tuple[int, ...]:
         commit.is_final,
         commit.checkpoint.step,
         commit.has_head_checkpoint,
+        commit.settings_change.version if commit.settings_change else 0,
     )
 
 
@@ -79,6 +83,14 @@ def find_newest_commit(
         commit for commit, known in records if commit and is_in_history(commit, known, epoch)
     )
     return max(commits, key=_get_commit_order, default=None)
+
+
+def derive_job(epoch: EpochRecord, commit: CommitRecord | None) -> JobRecord:
+    """Return the job of `epoch`, with the settings that a later run without steps has passed."""
+    change = commit.settings_change if commit else None
+    if change is None or change.epoch != epoch.number:
+        return epoch.job
+    return replace(epoch.job, settings=dict(change.values))
 
 
 def list_proposals(epoch: EpochRecord | None, reports: Iterable[Report]) -> list[EpochRecord]:

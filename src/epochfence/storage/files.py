@@ -20,7 +20,7 @@ from epochfence.errors import StorageError
 from epochfence.system.directories import create_directory as create_directory
 from epochfence.system.directories import sync_directory as sync_directory
 
-FORMAT_VERSIONS = {b"EFRECORD": 4, b"EFSTRIPE": 2, b"EFORIGIN": 1}
+FORMAT_VERSIONS = {b"EFRECORD": 5, b"EFSTRIPE": 2, b"EFORIGIN": 1}
 """By magic. Earlier versions lack only fields that have defaults."""
 MAX_PAYLOAD_BYTES = 256 << 20
 MAX_VECTOR_LENGTH = 1024

@@ -30,6 +30,10 @@ class OriginIdentity(msgspec.Struct, frozen=True):
     record_inode: int | None = None
     """Changes when `rsync` replaces only the files that differ."""
 
+    def has_same_files(self, stored: "OriginIdentity") -> bool:
+        """Return whether at most `change_time_ns` differs, as after `chown -R`."""
+        return msgspec.structs.replace(self, change_time_ns=stored.change_time_ns) == stored
+
     def is_copy_of(self, stored: "OriginIdentity") -> bool:
         # A file system that assigns inode numbers at each mount changes both of them.
         has_stable_inodes = self.marker_inode == stored.marker_inode
@@ -55,9 +59,16 @@ class DirectoryOrigin:
         except OSError as error:
             raise StorageError(f"cannot read {self._directory}: {error}") from error
         self.is_copy = self._stored is not None and current.is_copy_of(self._stored)
+        self._has_other_files = self._stored is not None and not current.has_same_files(
+            self._stored
+        )
         if self.is_copy:
             with suppress(OSError):  # A later rename may reuse the stored `record_inode`.
                 os.utime(self._directory)
+
+    @property
+    def has_copied_files(self) -> bool:
+        return self.is_copy and self._has_other_files
 
     def _read_stored_identity(self) -> OriginIdentity | None:
         path = self._identity_path
@@ -103,7 +114,7 @@ class DirectoryOrigin:
             stored, current = self._stored, self._read_current_identity()
             if stored is None or stored == current or not files.is_present(self._identity_path):
                 return False
-            return msgspec.structs.replace(current, change_time_ns=stored.change_time_ns) == stored
+            return current.has_same_files(stored)
 
     def mark_original(self) -> None:
         """Record that the directory has all writes of its group. Writes only after a change."""

@@ -62,7 +62,7 @@ class Behavior:
 
 class VolatileRecords:
     is_current = False
-    is_copy = False
+    is_copy = has_copied_files = False
 
     def load_records(self) -> tuple[HardState, ProgressRecord]:
         return HardState(), ProgressRecord()

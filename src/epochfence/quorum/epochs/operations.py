@@ -33,6 +33,8 @@ SYNC_TIMEOUT_SECONDS = 3.0
 
 
 def _find_point(state: JobState, step: int) -> RestorePoint | None:
+    if state.operation and (point := state.operation.uploaded_point):
+        return point
     return next((point for point in state.restore_points.points if point.step == step), None)
 
 

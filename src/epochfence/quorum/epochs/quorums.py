@@ -159,16 +159,13 @@ def _find_copied_groups(view: QuorumView, groups: Set[int]) -> set[int]:
     return {g for g in groups if reports[g].has_copied_disk and not reports[g].has_current_disk}
 
 
-def _find_unverified_copies(
-    view: QuorumView, job: JobRecord, participants: Set[int], intact: Set[int]
-) -> set[int]:
-    """Return the copies among `intact`, unless the disks of `job` are all intact or all copies.
+def _find_unverified_copies(view: QuorumView, job: JobRecord, intact: Set[int]) -> set[int]:
+    """Return the copies among `intact`, unless the disks of `job` are all intact.
 
-    Their originals may have saved later steps together with the missing disks. A copy of an empty
-    or replaced disk is not in `participants`, so that disk is still missing.
+    Their originals may have saved later steps together with the missing disks. A copy of an empty,
+    old or replaced disk is not in `intact`, so that disk is still missing.
     """
-    groups, copies = set(range(job.group_count)), _find_copied_groups(view, participants)
-    return set() if groups <= intact or groups <= copies else copies & intact
+    return set() if intact >= set(range(job.group_count)) else _find_copied_groups(view, intact)
 
 
 def _discount_restarted_group(
@@ -225,7 +222,7 @@ def _find_missing_sync(
     participants = _find_record_participants(view, previous, synced)
     assert view.epoch is not None
     old_groups = _find_old_groups(view, participants, view.epoch, view.logged_commit)
-    copies = _find_unverified_copies(view, old, participants, participants - old_groups)
+    copies = _find_unverified_copies(view, old, participants - old_groups)
     old_groups |= copies
     intact = participants - old_groups
     has_few_lost_disks = (
@@ -307,7 +304,7 @@ def find_missing_reports(
     }
     has_all_reports = all(group in reporters for group in range(job.group_count))
     old_groups = _find_old_groups(view, participants, newest_epoch, commit)
-    old_groups |= _find_unverified_copies(view, job, participants, participants - old_groups)
+    old_groups |= _find_unverified_copies(view, job, participants - old_groups)
     accounted = intact = participants - old_groups
     has_log = has_proposing_log(view, newest_epoch)
     if not has_log and len(intact) < job.group_count:

@@ -1,6 +1,8 @@
 """The operator's command to continue without proof, and what that may abandon."""
 
-from epochfence.protocol.service_messages import CommandResult, Recover
+from epochfence.protocol.records import RestorePoint
+from epochfence.protocol.service_messages import CommandResult, Recover, RollBackJob
+from epochfence.protocol.uploads import Upload
 from epochfence.quorum import status
 from epochfence.quorum.admission.initial_state import is_waiting_for_group_zero
 from epochfence.quorum.epochs import adoption
@@ -9,7 +11,8 @@ from epochfence.quorum.epochs.removal import require_epoch_change
 from epochfence.quorum.failover import generations, recovery
 from epochfence.quorum.failover.ancestry import find_lost_commit
 from epochfence.quorum.state import JobState, format_groups
-from epochfence.quorum.store import resume, resuming
+from epochfence.quorum.state.operation import JobOperation
+from epochfence.quorum.store import coordinator, resume, resuming
 
 
 def _has_lost_update(state: JobState) -> bool:
@@ -52,7 +55,7 @@ def _describe_risk(state: JobState) -> str:
         )
     epoch, commit = state.epoch, state.commit
     if not state.is_recovered:
-        epoch = recovery.find_newest_epoch(state)
+        epoch = recovery.find_newest_epoch(state, is_forced=True)
         commit = recovery.find_newest_commit(state, epoch) if epoch else None
     absent = [
         group.id
@@ -103,6 +106,27 @@ def _start_without_group_zero(state: JobState, command: Recover, reason: str) ->
     return CommandResult(True, "starting without the initial state of group 0", risk=risk)
 
 
+def _roll_back_to_upload(
+    state: JobState, command: Recover, upload: Upload, reason: str
+) -> CommandResult:
+    """A rollback, unlike a new recovery, admits the surviving disks that have later steps."""
+    assert state.epoch is not None
+    risk = resume.describe_risk(state, upload)
+    if steps := [str(p.step) for p in state.restore_points.points if p.step > upload.step]:
+        risk += f" `epochfence rollback` may reach the later checkpoints of {', '.join(steps)}."
+    if not command.force or command.accepted_risk not in (None, risk):
+        return CommandResult(False, reason, risk=risk)
+    state.recovery.waive_proof()
+    state.add_incident("forced_recovery", risk, delays_step=False)
+    state.add_notice(f"the operator forces the recovery. {risk}")
+    generations.start_generation(state, was_recovered=True)
+    point = RestorePoint(upload.commit, upload.schedule, upload.epoch.holders, upload.time)
+    rollback = RollBackJob(state.epoch.job.full_id, upload.step)
+    state.set_operation(JobOperation(rollback, None, state.now, uploaded_point=point))
+    state.request_advance()
+    return CommandResult(True, f"continuing from the upload of step {upload.step}", risk=risk)
+
+
 def handle_recover(state: JobState, command: Recover) -> CommandResult:
     if command.new_job:
         return _start_new_job(state)
@@ -117,6 +141,9 @@ def handle_recover(state: JobState, command: Recover) -> CommandResult:
     lowers_minimum = _can_lower_minimum(state)
     is_data_missing = stall is not None and stall[0] == "missing_data" and not has_lost_update
     allows_rollback = is_data_missing and _is_force_required_for_rollback(state)
+    if is_data_missing and not allows_rollback and (upload := resume.find_fallback_upload(state)):
+        assert stall is not None
+        return _roll_back_to_upload(state, command, upload, stall[1])
     if stall is None or not (
         stall[0] in ("recovering", "unconfirmed_epoch")
         or has_lost_update
@@ -127,6 +154,9 @@ def handle_recover(state: JobState, command: Recover) -> CommandResult:
         return CommandResult(stall is None, f"no recovery is pending{text}")
     if not state.recovery.reports:
         return CommandResult(False, "no group has reported, so there is no history to adopt")
+    epoch = state.epoch if state.is_recovered else recovery.find_newest_epoch(state)
+    if obstacle := coordinator.find_force_obstacle(state, epoch.job if epoch else None):
+        return CommandResult(False, f"{stall[1]}; {obstacle}")
     risk = _describe_risk(state)
     if allows_rollback:
         risk += " While that step's data is missing, it also needs `epochfence rollback`."

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from epochfence.protocol.records import JobRecord
 from epochfence.quorum.state import JobState
 from epochfence.quorum.store.index import find_newest_job
+from epochfence.recovery.head import derive_job
 
 MIN_ID_OFFSET = 10**9
 """Above every epoch number. The names of exports sort by an id number of 10 digits."""
@@ -37,7 +38,7 @@ def start_generation(
     """Make the next epoch newer than any history that a forced recovery has not seen."""
     if state.epoch is None:
         return
-    job = job or state.epoch.job
+    job = job or derive_job(state.epoch, state.history.logged_commit)
     stored = find_newest_job(state, job.job_id) or job
     job = replace(job, generation=max(job.generation, stored.generation) + 1)
     job = find_forced_size(state, job, is_recovered=was_recovered) or job

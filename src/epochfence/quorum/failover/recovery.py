@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from epochfence.protocol.adoption import find_adopted_step, has_epoch_end
+from epochfence.protocol.pool import MachineReport
 from epochfence.protocol.records import (
     NO_STEP,
     STRIPE_COPY_COUNT,
@@ -40,6 +41,7 @@ from epochfence.quorum.replication import restore_points, transfers
 from epochfence.quorum.state import JobState, format_groups
 from epochfence.quorum.store import coordinator as store
 from epochfence.quorum.store import resuming, witness
+from epochfence.quorum.store.index import is_store_replaced
 from epochfence.recovery import head as job_head
 from epochfence.recovery.ancestry import is_in_history, is_same_history
 from epochfence.recovery.claims import apply_disk_evidence, is_update_refuted
@@ -75,11 +77,16 @@ def find_newest_commit(state: JobState, epoch: EpochRecord) -> CommitRecord | No
     return job_head.find_newest_commit(epoch, _get_all_reports(state), _list_logs(state))
 
 
-def find_newest_epoch(state: JobState) -> EpochRecord | None:
-    """Return the newest started epoch in the reports, the service's log and the witness."""
+def find_newest_epoch(state: JobState, *, is_forced: bool = False) -> EpochRecord | None:
+    """Return the newest started epoch in the reports, the service's log and the witness.
+
+    A force with another store continues from the disks, and takes only its generation from there.
+    """
     epoch = job_head.find_newest_epoch(_get_all_reports(state), _list_logs(state))
-    witnessed = witness.find_witnessed_epoch(state, epoch.job.job_id) if epoch else None
-    return witnessed if epoch and witnessed and witnessed.order > epoch.order else epoch
+    if epoch is None or ((is_forced or state.recovery.is_forced) and is_store_replaced(state)):
+        return epoch
+    witnessed = witness.find_witnessed_epoch(state, epoch.job.job_id)
+    return witnessed if witnessed and witnessed.order > epoch.order else epoch
 
 
 def is_empty_disk(state: JobState) -> bool:
@@ -114,6 +121,14 @@ def _find_missing_proof(
                 f"the disks of {format_groups(bound)} belong to job "
                 f"{state.recovery.reports[bound[0]].job_id}, but no reporting group "
                 "remembers its history"
+            )
+        stored_ids = state.recovery.pool_jobs.keys() - new_job_ids
+        if stored_ids and not state.recovery.allows_new_job:
+            job_id = min(filter(None, stored_ids))
+            return (
+                f"the pool's machine {state.recovery.pool_jobs[job_id]} belongs to job {job_id}, "
+                "but no reporting group remembers its history; waiting for that job's machines, "
+                "or for `epochfence recover --new-job`"
             )
         # A resize may have added groups that this service's options do not count.
         reports = state.recovery.reports
@@ -213,7 +228,10 @@ def _adopt_history(state: JobState, head: JobHead) -> None:
     state.checkpoints.adopt_checkpoint(commit.checkpoint if commit else None, needs_repair=True)
     state.checkpoints.record_holders(epoch.holders)
     restore_points.recover_points(state, epoch, _get_all_reports(state))
-    _adopt_size(state, epoch.job)
+    if (job := job_head.derive_job(epoch, commit)) != epoch.job:
+        state.history.configure_job(job)
+        state.change.add_cause("a run without steps has changed the job's settings")
+    _adopt_size(state, job)
     if adopted and not has_proposing_log(state.create_quorum_view(), epoch):
         claims = tuple(replace(claim, is_log_missing=True) for claim in adopted.claims)
         adopted = replace(adopted, claims=claims)
@@ -354,12 +372,16 @@ def _find_missing_history(state: JobState, disks: JobHead, groups: set[int]) -> 
 def _find_obstacle(state: JobState, disks: JobHead, groups: set[int]) -> str | None:
     state.store.set_awaited(False)
     missing = _find_missing_history(state, disks, groups)
-    return missing or witness.find_missing_claim(state, disks.epoch, disks.proposals, groups)
+    missing = missing or witness.find_missing_claim(state, disks.epoch, disks.proposals, groups)
+    return missing or resuming.find_missing_index(state, disks, groups)
 
 
 def try_recover(state: JobState) -> bool:
     """Adopt the newest history if the reports prove it, or the operator forces it."""
     if state.recovery.is_delayed and state.has_reached(state.recovery.cold_start_deadline or 0.0):
+        state.recovery.evidence.request_review()
+    if (deadline := state.recovery.index_deadline) and state.has_reached(deadline):
+        state.recovery.set_index_deadline(None)
         state.recovery.evidence.request_review()
     reporters = state.recovery.evidence.take_changed_reporters(state.now)
     confirmations = state.recovery.evidence.take_confirmed_groups()
@@ -388,8 +410,10 @@ def try_recover(state: JobState) -> bool:
             state.recovery.wait_for_proof(
                 missing_proof or f"waiting for {format_groups(reporters)} to confirm their reports"
             )
-            if missing_proof is None and not _delay_cold_start(state, epoch, reporters):
-                request = ConfirmReport(state.recovery.evidence.start_round(state.now))
+            conflict = ancestry.get_open_conflict(state, epoch)
+            if conflict or not (missing_proof or _delay_cold_start(state, epoch, reporters)):
+                round_number = state.recovery.evidence.start_round(state.now)
+                request = ConfirmReport(round_number, conflict=conflict)
                 state.send_message(state.groups, request)
                 state.send_to_voters(request)
         return False
@@ -458,6 +482,19 @@ def find_newer_history(state: JobState, report: Report) -> str | None:
         ):
             return f"a proposal of epoch {proposal.number}"
     return None
+
+
+def record_pool_machine(state: JobState, report: MachineReport) -> None:
+    """A machine without a position starts no group, but its job id shows that a job exists."""
+    job_id, recovery = report.record.job_id, state.recovery
+    if job_id is None or (state.is_recovered and state.epoch):
+        return
+    is_waived = recovery.allows_new_job or recovery.is_forced
+    if state.job and job_id not in (state.job.job_id, *recovery.pool_jobs) and not is_waived:
+        state.add_notice(f"{report.host} remembers job {job_id}, so the recovery is repeated")
+        state.store.require_term(state.term)
+        state.request_advance()
+    recovery.record_pool_machine(job_id, report.host, has_disk=bool(report.record.recorded_epochs))
 
 
 def find_conflict(state: JobState, group: int, report: Report) -> str | None:

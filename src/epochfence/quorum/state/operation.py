@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
+from epochfence.protocol.records import RestorePoint
 from epochfence.protocol.service_messages import Resize, RollBackJob
 
 EXPORT_SILENCE_SECONDS = 60.0
@@ -27,6 +28,8 @@ class JobOperation:
     """By connection with a lease at the request. A rollback would delete their checkpoints."""
     repeated_step: int | None = None
     """The saved step at a request whose result the epoch already had."""
+    uploaded_point: RestorePoint | None = None
+    """The target of a rollback that loads an upload instead of a retained checkpoint."""
 
     def waits_for_export(self, leases: Iterable[int]) -> bool:
         return not self.export_heard_at.keys().isdisjoint(leases)

@@ -49,6 +49,14 @@ class Recovery:
         """The operator lets a new job start without the absent groups."""
         self.allows_any_initial_state = False
         """The operator lets step 0 be chosen without group 0."""
+        self.pool_jobs: dict[str, str] = {}
+        """By job id, the host of a pool's machine that has stored it. It may have no position."""
+        self.has_pool_disk = False
+        """A machine of the pool has been in an epoch, so it may hold saved steps."""
+        self.needs_index = False
+        """An earlier term of this process has found an upload that its history lacks."""
+        self.index_deadline: float | None = None
+        """Until when a job without a witness waits for the store's first answer."""
         self.is_automatic = False
         """A standby took this term without an operator."""
         self.is_rehearsal = False
@@ -102,11 +110,25 @@ class Recovery:
     def allow_any_initial_state(self) -> None:
         self.allows_any_initial_state = True
 
+    def record_pool_machine(self, job_id: str, host: str, *, has_disk: bool) -> None:
+        if job_id not in self.pool_jobs or has_disk > self.has_pool_disk:
+            self.pool_jobs.setdefault(job_id, host)
+            self.has_pool_disk |= has_disk
+            self.evidence.request_review()
+
+    def require_index(self) -> None:
+        self.needs_index = True
+
+    def set_index_deadline(self, deadline: float | None) -> None:
+        self.index_deadline = deadline
+
     def inherit_from(self, previous: "Recovery") -> None:
         self.evidence.inherit_from(previous.evidence)
         self._inherited_reports = previous._inherited_reports | previous.reports
         self.allows_new_job, self._has_standby = previous.allows_new_job, previous._has_standby
         self.allows_any_initial_state = previous.allows_any_initial_state
+        self.pool_jobs, self.has_pool_disk = previous.pool_jobs, previous.has_pool_disk
+        self.needs_index = previous.needs_index
         self.cold_start_deadline = previous.cold_start_deadline
         self.is_automatic = previous.is_automatic and not previous.is_complete
 
@@ -136,7 +158,8 @@ class Recovery:
         self.phase, self.completed_at = _COMPLETE_TRANSITIONS[self.phase], now
 
     def start_epoch(self, epoch: EpochRecord) -> None:
-        self.phase = RecoveryPhase.COMPLETE
+        self.phase, self.needs_index = RecoveryPhase.COMPLETE, False
+        self.pool_jobs, self.has_pool_disk = {}, False
         for group in epoch.groups:
             self.record_admission(group, epoch)
 

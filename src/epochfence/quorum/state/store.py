@@ -30,6 +30,7 @@ class IndexView:
         self.index: StoreIndex | None = None
         self.is_known = False
         """The last request has succeeded, so an `index` of None means that the store has none."""
+        self.has_unlisted_uploads = False
         self.request: AccessIndex | None = None
         """At most one request is unanswered."""
         self.error = ""
@@ -48,6 +49,7 @@ class IndexView:
             self.error, self.failure_count = result.error, self.failure_count + 1
             self.retry_at = now + _get_backoff_seconds(self.failure_count, MAX_INDEX_RETRY_SECONDS)
             return
+        self.has_unlisted_uploads = result.has_unlisted_uploads
         if result.index != self.index:
             self.index, self.changed_at = result.index, now
         if result.is_written or not self._has_write_failed:

@@ -10,7 +10,7 @@ from epochfence.quorum.effects import IndexResult
 from epochfence.quorum.epochs.quorums import FORCE_COMMAND
 from epochfence.quorum.state import Group, JobState
 from epochfence.quorum.store import index as store_index
-from epochfence.quorum.store import resume, seal, uploads
+from epochfence.quorum.store import resume, resuming, seal, uploads
 
 MIN_FINAL_RETRY_SECONDS = 60.0
 """The leaving groups are released once the store has failed for this long, or a longer
@@ -42,7 +42,7 @@ def select_store(state: JobState, job: JobRecord | None, records: Sequence[Epoch
 
 def finish_recovery(state: JobState) -> None:
     index = state.store.view.index
-    if state.epoch and index and store_index.is_witness_of(state, state.epoch.job):
+    if state.epoch and index and store_index.is_index_of(state, state.epoch.job):
         state.store.set_may_be_sealed(index.is_sealed)
 
 
@@ -63,6 +63,12 @@ def find_new_job_obstacle(state: JobState) -> str | None:
     if view.url is None or state.recovery.is_rehearsal:
         return None
     may_replace = state.recovery.is_forced or state.options.allow_upload_rollback
+    if view.is_known and view.has_unlisted_uploads and not state.recovery.is_forced:
+        return (
+            f"no reporting group remembers a job, but {view.url} has uploads without an index or "
+            "records; restore its index/ to resume their job, or give a new job its own "
+            f"--checkpoint-url; {FORCE_COMMAND} starts a new job, and keeps those uploads"
+        )
     is_obsolete = view.index and view.index.job_id and not view.index.uploads and may_replace
     if not view.is_known or view.index is None or is_obsolete:
         store_index.create_index(state)
@@ -75,6 +81,20 @@ def find_new_job_obstacle(state: JobState) -> str | None:
     return (
         f"no reporting group remembers a job, but {view.url} belongs to job {view.index.job_id}; "
         f"start that job's machines, or give a new job its own --checkpoint-url{advice}"
+    )
+
+
+def find_force_obstacle(state: JobState, job: JobRecord | None) -> str | None:
+    """Refuse a force that cannot remove a seal. Empty disks would later resume the sealed step."""
+    view, settings = state.store.view, store_index.get_store_settings(state, job)
+    if settings is None or settings.url != view.url or (view.is_known and not view.error):
+        return None
+    has_witness = settings.uses_witness or (job is not None and job.witness is not None)
+    if not (state.store.may_be_sealed if state.is_recovered else has_witness):
+        return None
+    return (
+        f"no force is accepted, since the index in {view.url} may be sealed and is unreachable; "
+        f"to continue without that store, run {store_index.FORCE_WITHOUT_STORE}"
     )
 
 
@@ -154,9 +174,11 @@ def advance_store(state: JobState) -> None:
         if store.view.index is None and (store.final_snapshot or not has_witness):
             store_index.create_index(state)
     elif uploads.is_history_settled(state) and not _has_final_upload_failed(state):
-        seal.advance_seal(state)
-        if settings and settings.url == store.view.url:
-            uploads.advance_upload(state, settings)
+        resuming.review_newest_upload(state)
+        if store.required_term is None:
+            seal.advance_seal(state)
+            if settings and settings.url == store.view.url:
+                uploads.advance_upload(state, settings)
     _report_error(state)
 
 

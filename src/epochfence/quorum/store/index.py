@@ -5,10 +5,14 @@ from msgspec.structs import replace
 from epochfence.protocol.records import JobRecord, StoreSettings
 from epochfence.protocol.uploads import StoreIndex, Upload
 from epochfence.quorum.effects import AccessIndex
+from epochfence.quorum.epochs.quorums import FORCE_COMMAND
 from epochfence.quorum.settings import NO_CHECKPOINT_URL
 from epochfence.quorum.state import JobState
 
 REFRESH_SECONDS = 5.0
+FORCE_WITHOUT_STORE = (
+    f"{FORCE_COMMAND} on a service that has another --checkpoint-url, or {NO_CHECKPOINT_URL}"
+)
 
 
 def get_store_settings(state: JobState, job: JobRecord | None) -> StoreSettings | None:
@@ -24,6 +28,12 @@ def get_store_settings(state: JobState, job: JobRecord | None) -> StoreSettings 
         options.retained_uploads or recorded.retained_uploads,
         not options.no_witness and (options.checkpoint_url is not None or recorded.uses_witness),
     )
+
+
+def is_store_replaced(state: JobState) -> bool:
+    """Return whether the options name another store than the witness in use, or none."""
+    url = state.store.view.url
+    return url is not None and state.options.checkpoint_url not in (None, url)
 
 
 def is_index_of(state: JobState, job: JobRecord) -> bool:

@@ -1,12 +1,11 @@
 """Continues a job from its newest upload, under a new id, if its disks cannot continue it."""
 
-from collections.abc import Sequence, Set
+from collections.abc import Set
 
 from msgspec.structs import replace
 
+from epochfence.protocol.adoption import has_same_update
 from epochfence.protocol.records import (
-    NO_STEP,
-    CommitRecord,
     EpochRecord,
     JobRecord,
     ScheduleRevision,
@@ -16,6 +15,8 @@ from epochfence.protocol.uploads import Upload, UploadLocation
 from epochfence.quorum.epochs.quorums import FORCE_COMMAND, find_missing_old_quorum
 from epochfence.quorum.state import Group, JobState
 from epochfence.quorum.store import index as store_index
+from epochfence.recovery.ancestry import find_diverged_commit
+from epochfence.recovery.head import JobHead
 
 ARRIVAL_SECONDS = 30.0
 """A sealed job waits this long after the last new report for the disks of its absent groups."""
@@ -33,20 +34,30 @@ def find_newest_upload(state: JobState, epoch: EpochRecord | None) -> Upload | N
     return upload if job_ids <= {upload.epoch.job.job_id} else None
 
 
-def is_upload_ahead(
-    upload: Upload,
-    epoch: EpochRecord,
-    commit: CommitRecord | None,
-    proposals: Sequence[EpochRecord] = (),
-) -> bool:
-    """Return whether the disks are old. They may lack the commit of their last step."""
-    key = upload.epoch.job.history_key
-    if key == epoch.job.history_key:
-        return upload.step > (commit.value.step if commit else NO_STEP) + 1
-    # The upload may be of the step with which an unfinished epoch change began.
-    heads = (p.base_commit for p in proposals if p.job.history_key == key)
-    is_proposed = any(head and head.value == upload.commit.value for head in heads)
-    return key > epoch.job.history_key and not is_proposed
+def is_upload_ahead(upload: Upload, head: JobHead) -> bool:
+    """Return whether the history of `head` lacks the upload's step, as old disks do."""
+    epoch, key, value = head.epoch, upload.epoch.job.history_key, upload.commit.value
+    assert epoch is not None
+    if key != epoch.job.history_key:
+        # The upload may be of the step with which an unfinished epoch change began.
+        bases = (p.base_commit for p in head.proposals if p.job.history_key == key)
+        return key > epoch.job.history_key and not any(b and b.value == value for b in bases)
+    if head.commit and upload.step <= head.commit.value.step:
+        if upload.step == head.commit.value.step:
+            return value != head.commit.value
+        return find_diverged_commit(upload.commit, upload.epoch, epoch) is not None
+    # The disks lack the commit of their last step, but have acknowledged it.
+    return not (head.adopted and has_same_update(head.adopted.value, value))
+
+
+def has_diverged_from_upload(upload: Upload, head: JobHead) -> bool:
+    """Return whether the upload's history lacks the last commit of `head`."""
+    epoch, commit = head.epoch, head.commit
+    if not (epoch and commit) or epoch.job.history_key != upload.epoch.job.history_key:
+        return False
+    if commit.value.step >= upload.step:
+        return commit.value != upload.commit.value
+    return find_diverged_commit(commit, epoch, upload.epoch) is not None
 
 
 def has_no_disk(state: JobState, job: JobRecord | None) -> bool:
@@ -59,17 +70,14 @@ def has_no_disk(state: JobState, job: JobRecord | None) -> bool:
     )
 
 
-def is_sealed_at(
-    state: JobState, upload: Upload, epoch: EpochRecord | None, commit: CommitRecord | None
-) -> bool:
-    """Return False also if the records show that a forced recovery has ignored the seal."""
+def is_sealed_at(state: JobState, upload: Upload, head: JobHead) -> bool:
+    """Return False also if the records show that a job has saved steps in spite of the seal."""
     index = state.store.view.index
     if not (index and index.is_sealed):
         return False
-    if epoch is None or epoch.job.history_key < upload.epoch.job.history_key:
-        return True
-    is_same_history = epoch.job.history_key == upload.epoch.job.history_key
-    return is_same_history and (commit is None or commit.value.step <= upload.step)
+    if head.epoch and head.epoch.job.history_key > upload.epoch.job.history_key:
+        return False
+    return not has_diverged_from_upload(upload, head)
 
 
 def have_groups_arrived(state: JobState, job: JobRecord, groups: Set[int]) -> bool:
@@ -88,6 +96,25 @@ def describe_unsealed_upload(state: JobState, upload: Upload) -> str:
         f"{FORCE_COMMAND} or --allow-upload-rollback, which continue from that step; a new job "
         "needs its own --checkpoint-url"
     )
+
+
+def describe_diverged_upload(state: JobState, upload: Upload, step: int) -> str:
+    return (
+        f"two histories conflict: {state.store.view.url} has step {upload.step} of job "
+        f"{upload.epoch.job.full_id}, and the reporting disks have step {step} of another "
+        f"history, as after a restored backup; {FORCE_COMMAND} continues from the upload; to "
+        "continue from the disks, restart the service with another --checkpoint-url first"
+    )
+
+
+def find_fallback_upload(state: JobState) -> Upload | None:
+    """Return the upload to which a force rolls a job back whose disks cannot rebuild its head."""
+    upload, epoch = find_newest_upload(state, state.epoch), state.epoch
+    if not (upload and epoch and state.commit) or state.operation or state.store.resumed_upload:
+        return None
+    is_same_history = upload.epoch.job.history_key == epoch.job.history_key
+    is_ancestor = is_same_history and not is_upload_ahead(upload, JobHead(epoch, state.commit, []))
+    return upload if is_ancestor and not any(map(state.is_at_head, state.groups)) else None
 
 
 def describe_risk(state: JobState, upload: Upload) -> str:
@@ -153,9 +180,9 @@ def needs_new_recovery(state: JobState) -> bool:
 def locate_upload(state: JobState, learner: Group, snapshot: Snapshot) -> UploadLocation | None:
     """Return the upload from which `learner` reads `snapshot`, if the disks may lack it."""
     view = state.store.view
-    if not (
-        view.url and view.index and (state.store.resumed_upload or learner.heal.failed_snapshot)
-    ):
+    is_rollback = state.operation is not None and state.operation.uploaded_point is not None
+    is_needed = state.store.resumed_upload or is_rollback or learner.heal.failed_snapshot
+    if not (view.url and view.index and is_needed):
         return None
     names = [upload.name for upload in view.index.uploads if upload.snapshot == snapshot]
     return UploadLocation(view.url, names[-1]) if names and not state.get_members() else None

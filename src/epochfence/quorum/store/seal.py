@@ -104,7 +104,7 @@ def advance_seal(state: JobState) -> None:
         return
     members = state.get_members()
     can_step = len(members) == len(epoch.groups) and any(map(state.has_step_left, members))
-    # Only a forced recovery saves steps while the index is sealed.
+    # Only a job that could not read the index, or has left it, saves steps while it is sealed.
     is_outdated = index.is_sealed and not uploads.is_head_uploaded(state)
     if (store.may_be_sealed and can_step) or is_outdated:
         witness.remove_seal(state)

@@ -50,7 +50,7 @@ def find_own_upload(state: JobState) -> Upload | None:
 
 def is_head_uploaded(state: JobState) -> bool:
     newest = find_own_upload(state)
-    return newest is not None and newest.step >= get_last_commit(state).value.step
+    return newest is not None and newest.commit.value == get_last_commit(state).value
 
 
 def _is_upload_due(state: JobState, settings: StoreSettings) -> bool:

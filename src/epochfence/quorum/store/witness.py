@@ -80,7 +80,9 @@ def find_missing_claim(
         missing = store_index.describe_request(state)
     state.store.set_awaited(True)
     subject = f"the witness may have an epoch after epoch {epoch.number}"
-    return f"{subject}: {missing}; or for {FORCE_COMMAND}"
+    is_reachable = state.store.view.is_known or store_index.is_store_replaced(state)
+    remedy = FORCE_COMMAND if is_reachable else store_index.FORCE_WITHOUT_STORE
+    return f"{subject}: {missing}; or for {remedy}"
 
 
 def has_term_taken_effect(state: JobState) -> bool:
@@ -162,7 +164,8 @@ def confirm_epoch(state: JobState, proposal: Proposal) -> bool:
         state.create_quorum_view(), record.job, proposal.confirmers
     ):
         return False
-    if store.may_be_sealed and not state.recovery.is_forced:
+    is_store_left = state.recovery.is_forced and store_index.is_store_replaced(state)
+    if store.may_be_sealed and not is_store_left:
         remove_seal(state)
         return False
     return True

@@ -9,6 +9,7 @@ from queue import SimpleQueue
 
 from epochfence.errors import EpochfenceError
 from epochfence.objectstore import index as store_index
+from epochfence.objectstore import rebuilding
 from epochfence.objectstore.client import ObjectStore, StoreError, open_store
 from epochfence.protocol.uploads import StoreIndex
 from epochfence.quorum.effects import AccessIndex, DeleteUploads, IndexResult
@@ -53,10 +54,15 @@ class StoreWorker:
                 self._check.check_store(store, is_index_new=request.expected is None)
                 _write_marker(store, request.index)
                 self._prepared_indexes.add(key)
+            if request.expected is None and store_index.read_index(store) is None:
+                rebuilding.protect_uploads(store, rebuilding.list_upload_names(store))
             if store_index.write_index(store, request.expected, request.index):
+                _write_upload_records(store, request.expected, request.index)
                 return IndexResult(request, request.index)
-        index = store_index.read_index(store)
-        if index and (request.url, index.index_id) in self._prepared_indexes:
+        if (index := rebuilding.read_or_rebuild_index(store)) is None:
+            has_uploads = bool(rebuilding.list_upload_names(store))
+            return IndexResult(request, None, has_unlisted_uploads=has_uploads)
+        if (request.url, index.index_id) in self._prepared_indexes:
             # A rule that expires old objects deletes the marker. The holders report its absence.
             with suppress(StoreError):
                 if store.read_object(store_index.get_marker_key(index.index_id)) is None:
@@ -78,9 +84,20 @@ def _write_marker(store: ObjectStore, index: StoreIndex) -> None:
     store.write_object(store_index.get_marker_key(index.index_id), b"marker")
 
 
+def _write_upload_records(
+    store: ObjectStore, previous: StoreIndex | None, index: StoreIndex
+) -> None:
+    """A seal repeats all records, so that none is missing after a failure or an upgrade."""
+    known = previous.uploads if previous and (previous.is_sealed or not index.is_sealed) else ()
+    try:
+        rebuilding.write_upload_records(store, (u for u in index.uploads if u not in known))
+    except StoreError as error:
+        logger.warning("cannot write an upload's record beside its chunks: %s", error)
+
+
 def _delete_uploads(request: DeleteUploads) -> None:
     try:
         store = open_store(request.url, REQUEST_TIMEOUT_SECONDS)
-        store_index.delete_obsolete_uploads(store, request.published_names)
+        rebuilding.delete_obsolete_uploads(store, request.published_names)
     except EpochfenceError as error:
         logger.warning("cannot delete the obsolete uploads: %s", error)

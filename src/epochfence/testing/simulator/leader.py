@@ -46,6 +46,7 @@ class LeaderShell:
             has_current_disk=self.has_synced_admission,
             has_exclusive_service=self._job.has_exclusive_service,
             has_copied_disk=member.disk.is_copy,
+            has_copied_files=member.disk.is_copy,
         )
         disk = member.disk
         self.machine = GroupMachine(identity, disk.membership, disk.progress, self._world.now)

@@ -92,7 +92,8 @@ class SimulatedStore:
             require(is_saved, "P1", f"the upload {upload.name} is not of a saved step")
 
     def check_commit(self, commit: CommitRecord) -> None:
-        if self.index and self.index.is_sealed and not self._job.operator.has_forced_recovery:
+        """Even a forced recovery saves no step under a seal, unless it has left the store."""
+        if self.index and self.index.is_sealed and self._job.settings.checkpoint_url == STORE_URL:
             step, sealed_step = commit.value.step, self.index.uploads[-1].step
             require(step <= sealed_step, "P7", f"step {step} follows the sealed step {sealed_step}")
 

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 
 from epochfence.group.session import LeaderIdentity
 from epochfence.group.voter import has_vote
-from epochfence.pool.agent import apply_assignment, merge_leader_epoch
+from epochfence.pool.agent import apply_assignment, is_assignment_stale, merge_leader_epoch
 from epochfence.pool.machine import COLD_START_SECONDS
 from epochfence.protocol.pool import AssignMachine, MachineRecord, MachineReport
 from epochfence.protocol.records import Address
@@ -103,6 +103,7 @@ class LauncherProcess(Process):
         if not isinstance(message, AssignMachine):
             return
         machine = self.machine
+        retention = None if is_assignment_stale(machine.record, message) else message.retention
         record = apply_assignment(machine.record, message)
         if record.position != machine.record.position:
             self._job.check_move(self, record)
@@ -111,8 +112,8 @@ class LauncherProcess(Process):
             self.members, self.assigned_at = [], self.world.now
         machine.record, self.is_confirmed, self._sent = record, True, None
         for member, disk in machine.directories.items():
-            if message.retention and self._job.shape.find_position(*member) != record.position:
-                disk.retain_objects(*message.retention)
+            if retention and self._job.shape.find_position(*member) != record.position:
+                disk.retain_objects(*retention)
         self._send_report()
 
     def _locate_service(self) -> None:
