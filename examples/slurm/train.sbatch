@@ -9,7 +9,6 @@
 # One launcher runs on each node. By default, 4 groups of 2 ranks make one rank per node, so each
 # group spans two nodes, and the ninth node is a spare. The first node's launcher also runs the
 # quorum service, and the next two run standbys. Task T writes its output to slurm-JOB_ID-T.out.
-# SLURM_JOB_ID is the run id.
 set -euo pipefail
 
 group_count=${GROUP_COUNT:-4}
@@ -19,6 +18,10 @@ port=${QUORUM_PORT:-29510}
 # Submit again with the same DATA_DIRECTORY to resume. To resume on other nodes, it must be shared.
 data_directory=${DATA_DIRECTORY:-$PWD/.epochfence/slurm-$SLURM_JOB_ID}
 quorum=$(scontrol show hostnames "$SLURM_JOB_NODELIST" | sed -n "1,3s/\$/:$port/p" | paste -sd,)
+
+# A job resumes from its uploads only under its run id, so that must outlast SLURM_JOB_ID.
+directory_digest=$(realpath -m "$data_directory" | sha256sum | cut -c1-16)
+export EPOCHFENCE_RUN_ID=${EPOCHFENCE_RUN_ID:-slurm-$directory_digest}
 
 # srun passes the environment to every node.
 EPOCHFENCE_TOKEN=${EPOCHFENCE_TOKEN:-$(od -An -N32 -tx1 /dev/urandom | tr -d ' \n')}

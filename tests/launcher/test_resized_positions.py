@@ -17,8 +17,12 @@ def start_launcher(workspace, quorum, index, *options):
 
 def grow_job(workspace, group_count):
     """Return the address of a job that has grown from two launchers, whose second is killed."""
-    _, quorum = workspace.start_service(2, "--heartbeat-timeout=5")
+    service, quorum = workspace.start_service(2, "--heartbeat-timeout=5")
     launchers = [start_launcher(workspace, quorum, i, "--launcher-count=2") for i in range(2)]
+    wait_for_steps(quorum, 0, 1)
+    service.process.kill()
+    service.wait_for_exit()
+    workspace.start_service(3, "--heartbeat-timeout=5", f"--listen={quorum}")  # A growth needs 3.
     wait_for_steps(quorum, 0, 1)
     options = (f"--quorum={quorum}", f"--groups={group_count}", "--min-replicas=2")
     resize = workspace.start_command("resize", *options, "--service-command-updated")

@@ -143,6 +143,26 @@ def test_slurm_example_with_simulated_commands(workspace):
     assert [text.count("finished with error") for text in outputs] == [1] * 4
 
 
+def test_slurm_example_keeps_its_run_id_when_it_is_submitted_again(workspace):
+    for name, text in {"srun": 'echo "$EPOCHFENCE_RUN_ID"', "scontrol": "echo 127.0.0.1"}.items():
+        (workspace.directory / name).write_text(f"#!/bin/sh\n{text}\n")
+        (workspace.directory / name).chmod(0o755)
+
+    def submit_job(job_id, data_directory):
+        environment = {
+            "PATH": f"{workspace.directory}:{os.environ['PATH']}",
+            "SLURM_JOB_ID": job_id,
+            "SLURM_JOB_NODELIST": "node1",
+            "DATA_DIRECTORY": data_directory,
+        }
+        script = REPOSITORY / "examples/slurm/train.sbatch"
+        batch = workspace.start_program("bash", script, environment=environment)
+        assert batch.wait_for_exit() == 0
+        return batch.stdout.strip()
+
+    assert submit_job(1, "first") == submit_job(2, "first") != submit_job(3, "second")
+
+
 def load_kubernetes_specs():
     manifests = yaml.safe_load_all((REPOSITORY / "examples/kubernetes/job.yaml").read_text())
     return {manifest["kind"]: manifest["spec"] for manifest in manifests}

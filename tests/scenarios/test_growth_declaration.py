@@ -85,3 +85,14 @@ def test_inherited_size_does_not_replace_the_command_group_count():
     state.adopt_size(create_epoch(4, 3).job)
     state.recovery.record_standby()
     assert "with --groups 3" in (find_growth_error(state, Resize(7, 4)) or "")
+
+
+def test_declaration_does_not_suffice_for_a_service_of_fewer_than_three_groups():
+    """If it were false, the loss of one machine would start a new job beside the grown one."""
+    ScenarioRunner(0).run_script("""
+        job group_count=1 min_replicas=1
+        start A,0
+        save-steps A 0
+        resize A 5 3
+        wait-result 'restart the service with --groups 5 first'
+    """)

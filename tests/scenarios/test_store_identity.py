@@ -162,7 +162,7 @@ def test_force_continues_from_the_upload_if_a_surviving_disk_cannot_rebuild_its_
         start A,0,1,2,3,4,5
         sleep 5
         force A
-        wait A stall_kind=missing_data
+        wait A stall_kind=missing_data 'stall_reason~continues from the upload'
     """)
     state = runner.job.services[0].machine.state
     assert f"continues from step {upload.step} in" in handle_recover(state, Recover()).risk

@@ -109,6 +109,7 @@ _REASON_ADVICE: dict[StallKind, dict[str, str]] = {
             "Start that job's other groups, or its service, with their data directories. A new "
             "job needs new data directories."
         ),
+        "pass --run-id": "Pass that run id to resume the stored job, or use another URL.",
         "to confirm their reports": "If this lasts, resume or reconnect the named groups.",
     },
     "below_minimum": {
@@ -130,8 +131,9 @@ _REASON_ADVICE: dict[StallKind, dict[str, str]] = {
         ),
         "cannot be rebuilt": (
             "Start the absent groups with their data directories, and delete none. If they are "
-            "permanently lost, use `epochfence rollback` with a complete retained checkpoint, or "
-            "start a new job from your last export."
+            "permanently lost, use `epochfence rollback` with a complete retained checkpoint. "
+            "Otherwise force the recovery if the reason names an upload, or start a new job from "
+            "your last export."
         ),
     },
     "blocked": {

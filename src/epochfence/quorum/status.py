@@ -47,7 +47,8 @@ from epochfence.quorum.state.heal import RECONNECT_SECONDS
 from epochfence.quorum.steps.quarantine import describe_blocking_batch
 from epochfence.quorum.steps.speeds import describe_stragglers
 from epochfence.quorum.store.coordinator import create_upload_status
-from epochfence.quorum.store.index import describe_request
+from epochfence.quorum.store.index import FORCE_WITHOUT_STORE, describe_request
+from epochfence.quorum.store.resume import find_fallback_upload
 from epochfence.quorum.store.witness import describe_missing_write
 
 REPORT_DELAY_SECONDS = 2.0
@@ -96,6 +97,8 @@ def _describe_missing_data(state: JobState, learners: list[Group]) -> str | None
         return None
     if state.commit is None:
         return missing and f"the initial state cannot be copied: {missing}"
+    if missing and (upload := find_fallback_upload(state)):
+        missing += f"; {FORCE_COMMAND} continues from the upload of step {upload.step}"
     return missing and f"saved step {state.saved_step} cannot be rebuilt: {missing}"
 
 
@@ -261,7 +264,7 @@ def _find_epoch_stall(state: JobState, members: list[Group]) -> Stall | None:
     if state.store.may_be_sealed and state.store.view.error:
         return (
             "unconfirmed_epoch",
-            f"the witness may be sealed: {describe_request(state)}; or for {FORCE_COMMAND}",
+            f"the witness may be sealed: {describe_request(state)}; or for {FORCE_WITHOUT_STORE}",
         )
     if state.attempt.stall:
         return state.attempt.stall

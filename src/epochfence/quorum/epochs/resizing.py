@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from epochfence.protocol.records import JobRecord
+from epochfence.protocol.records import STRIPE_COPY_COUNT, JobRecord
 from epochfence.protocol.service_messages import Resize
 from epochfence.quorum.epochs.quorums import find_missing_old_quorum, find_participants
 from epochfence.quorum.replication.copies import count_saved_step_copies, get_target_copy_count
@@ -34,10 +34,19 @@ def resize_job(job: JobRecord, command: Resize, epoch_number: int) -> JobRecord:
 def find_growth_error(state: JobState, command: Resize) -> str | None:
     """A service creates a job if the groups of its own options are empty, whatever others hold."""
     option, count = state.options.get_command_group_count(), command.group_count
-    if count <= max(option, state.settings.group_count) or command.is_service_command_updated:
+    if count <= max(option, state.settings.group_count):
         return None
     if state.recovery.is_exclusive:
         return None  # The groups of one launcher see each other's directories.
+    # If the declaration is false, a new job still needs more lost disks than the job tolerates.
+    if option < min(STRIPE_COPY_COUNT, count):
+        return (
+            f"restart the service with --groups {count} first: with --groups {option}, it would "
+            f"start a new job after losing its own disk and {format_groups(range(option))}, so "
+            "--service-command-updated does not suffice"
+        )
+    if command.is_service_command_updated:
+        return None
     return (
         f"restart the service with --groups {count} first, or put that into the command of its "
         f"next start and pass --service-command-updated: with --groups {option}, it would start "
