@@ -168,9 +168,14 @@ def test_last_checkpoint_is_repeated_once_in_the_reserve(is_reserve_sufficient):
     if is_reserve_sufficient:
         job.finish_checkpoint()
     else:
+        for _ in (2, 4, 6):  # The deletion of each retained step permits one further write.
+            fail_checkpoint(is_reserve_exhausted=True)
+            assert not job.get_messages(messages.Release)
         fail_checkpoint(is_reserve_exhausted=True)
     job.run_for(1)
-    assert len(job.get_messages(messages.WriteCheckpoint, 0)) == 1
+    write_count = len(job.get_messages(messages.WriteCheckpoint, 0))
+    assert write_count == (1 if is_reserve_sufficient else 4)
+    assert job.get_status().last_step.lacks_checkpoint != is_reserve_sufficient
     assert job.get_receivers(messages.Release) == {0, 1}
     assert job.commit.checkpoint.step == (11 if is_reserve_sufficient else 10)
 

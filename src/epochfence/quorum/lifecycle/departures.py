@@ -18,7 +18,7 @@ from epochfence.quorum.epochs.removal import remove_member
 from epochfence.quorum.lifecycle import runs
 from epochfence.quorum.replication import checkpoints, copies, transfers
 from epochfence.quorum.state import Group, JobState
-from epochfence.quorum.store.coordinator import upload_last_step
+from epochfence.quorum.store.coordinator import can_store_last_step, upload_last_step
 
 DRAIN_SILENCE_SECONDS = 5.0
 
@@ -125,6 +125,8 @@ def handle_drain(state: JobState, connection: int, command: Drain) -> None:
             group.departure.is_forced, is_from_launcher=group.run.is_launcher_stopping
         )
         state.send_message([group], pending)
+        if command.aborts_step:
+            start_leaving(state, group, LeaveCause.DRAIN)
         state.request_advance()
         return
     state.send_reply(connection, CommandResult(False, failure))
@@ -302,7 +304,7 @@ def advance_departures(state: JobState) -> None:
     )
     if can_continue and state.change.causes:
         return  # The next epoch is about to start.
-    is_stored = can_continue or not any(map(state.is_at_head, leaving))
+    is_stored = can_continue or not any(can_store_last_step(state, g) for g in leaving)
     is_stored = is_stored or (store_head(state) and upload_last_step(state))
     is_serving = not can_continue and has_readers(state)
     expected_run = math.inf if can_continue else _find_first_expected_run(state)
@@ -316,8 +318,7 @@ def advance_departures(state: JobState) -> None:
         if group.run.number == state.run_end.number and not state.is_in_earlier_stage(group):
             is_awaited |= is_stage_expected
         timeout = state.settings.close_timeout if is_stored else LAST_CHECKPOINT_TIMEOUT_SECONDS
-        is_needed = state.is_at_head(group) and (
-            not is_stored or (is_awaited and not group.departure.is_drain)
-        )
+        is_needed = state.is_at_head(group) and is_awaited and not group.departure.is_drain
+        is_needed |= not is_stored and can_store_last_step(state, group)
         if not is_needed or state.has_reached(group.departure.leaving_since + timeout):
             release_group(state, group)

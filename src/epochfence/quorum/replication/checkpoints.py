@@ -155,8 +155,22 @@ def _get_repair_delay(state: JobState) -> float:
     return min(MAX_REPAIR_DELAY_SECONDS, max(MIN_REPAIR_DELAY_SECONDS, write_seconds))
 
 
+def _is_last_checkpoint_blocked(state: JobState) -> bool:
+    """Return whether the members have left, and nothing else would let them write the head."""
+    table, writers = state.checkpoints, list_possible_writers(state)
+    if state.commit is None or state.get_members() or table.write or table.has_unused_reserve:
+        return False
+    has_working_disk = any(state.now >= group.disk.retry_at for group in writers)
+    is_written = state.commit.value.snapshot in (table.complete, table.last_written)
+    is_ending = state.run_end.has_ended or any(group.departure.has_started for group in writers)
+    return is_ending and not (has_working_disk or is_written)
+
+
 def handle_full_disk(state: JobState, group: Group, failure: StorageFailed) -> None:
-    """Delete abandoned checkpoints, and one retained stripe per epoch if that is too little."""
+    """Delete abandoned checkpoints, and one retained stripe per epoch if that is too little.
+
+    No epoch follows a run's last checkpoint, so each of its writes that fails deletes one.
+    """
     table, commit, epoch = state.checkpoints, state.commit, state.epoch
     if not failure.is_reserve_exhausted:
         table.record_unused_reserve()
@@ -170,8 +184,11 @@ def handle_full_disk(state: JobState, group: Group, failure: StorageFailed) -> N
     oldest = next((p for p in points if group.id in p.holders and p.step in evictable_steps), None)
     is_repeated = failure.is_reserve_exhausted and shortage.epoch < epoch.number
     is_rolling_back = state.is_rollback_pending or commit.epoch < epoch.job.fork_epoch
-    if is_repeated and oldest and not is_rolling_back:
+    is_blocking = failure.is_reserve_exhausted and _is_last_checkpoint_blocked(state)
+    if (is_repeated or is_blocking) and oldest and not is_rolling_back:
         shortage.record_deletion(epoch.number)
+        if is_blocking:
+            table.record_unused_reserve()  # The deletion gives the next write its space.
         restore_points.evict_stripes(state, oldest, group, shortage.groups)
     _send_shortage(state)
 
@@ -184,7 +201,7 @@ def _send_shortage(state: JobState) -> None:
     may_delete = state.commit.epoch >= state.epoch.job.fork_epoch
     steps = _list_retained_steps(state) if may_delete else ()
     floor = table.synced.step if may_delete and table.synced else NO_STEP
-    members = state.get_members()
+    members = state.get_members() or list_possible_writers(state)
     state.send_message((g for g in members if g.id not in shortage.groups), Retain(steps, floor))
     for group in (member for member in members if member.id in shortage.groups):
         steps = _list_retained_steps(state, group.id) if may_delete else ()

@@ -15,7 +15,11 @@ from epochfence.testing.simulator.initial_state import check_initial_state_sourc
 from epochfence.testing.simulator.invariants import InvariantError, require
 from epochfence.testing.simulator.job import ENDLESS_STEP, Job
 from epochfence.testing.simulator.replacement import check_file_restore, check_replacement
-from epochfence.testing.simulator.store_checks import check_store
+from epochfence.testing.simulator.store_checks import (
+    LAST_UPLOAD_SEEDS,
+    check_last_upload,
+    check_store,
+)
 from epochfence.testing.simulator.supervision import (
     CONVERGENCE_SECONDS,
     PROGRESS_SECONDS,
@@ -221,6 +225,9 @@ def check_liveness(job: Job, groups: list[int], injector: FaultInjector | None =
     ):
         _check_bad_batches(job, groups, injector)
         _check_convergence(job, groups)
+    if injector and job.world.seed in LAST_UPLOAD_SEEDS:
+        check_last_upload(job)
+        return
     if injector and job.has_store and job.world.random.random() < STORE_CHECK_PROBABILITY:
         check_store(job)
         return

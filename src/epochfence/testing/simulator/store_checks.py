@@ -2,6 +2,9 @@
 
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
+from epochfence.protocol.status import LastStepStatus, digest_checksums
 from epochfence.quorum.failover.recovery import COLD_START_SECONDS
 from epochfence.testing.simulator.data_model import Disk
 from epochfence.testing.simulator.invariants import require
@@ -9,8 +12,12 @@ from epochfence.testing.simulator.job import Job
 from epochfence.testing.simulator.replacement import OBSERVATION_SECONDS, save_steps
 from epochfence.testing.simulator.supervision import PROGRESS_SECONDS
 
+LAST_UPLOAD_SEEDS = range(59 * 10**9, 60 * 10**9)
+"""These jobs have a store, and end with `check_last_upload`."""
 POLL_SECONDS = 0.25
 FAULT_SECONDS = 6.0
+OUTAGE_SECONDS = 30.0
+ROLLBACK_POLL_SECONDS = 0.001
 
 
 def _run_until(job: Job, is_done: Callable[[], object], seconds: float) -> bool:
@@ -92,11 +99,76 @@ def _stop_job(job: Job, groups: list[int]) -> None:
     for group in job.world.random.sample(groups, len(groups)):
         job.operator.drain_group(group, force=True)
         job.world.run_until(job.world.now + job.world.random.choice((0.0, 0.0, 0.3, 2.0)))
+    _wait_for_exits(job, groups)
 
+
+def _wait_for_exits(job: Job, groups: list[int]) -> None:
     def have_exited() -> bool:
         return not any(member.group in groups for member in job.iter_members())
 
     require(_run_until(job, have_exited, PROGRESS_SECONDS), "P5", "the drained groups do not exit")
+
+
+def _require_seal(job: Job, description: str) -> None:
+    """The store, and the status from which the launchers learn that, have the last saved step."""
+    index, saved = job.store.index, job.invariants.saved[job.invariants.saved_step]
+    is_sealed = index and index.is_sealed and index.uploads[-1].commit.value == saved
+    require(is_sealed, "P7", f"{description} leaves no sealed upload of step {saved.step}")
+    last_step = job.get_active_service().machine.get_status().last_step
+    expected = LastStepStatus(saved.step, digest_checksums(saved.checksums))
+    is_reported = last_step and replace(last_step, has_written_stripe=False) == expected
+    require(is_reported, "P7", f"the status after {description} is {last_step}")
+
+
+def _start_outage(job: Job) -> None:
+    def end_outage() -> None:
+        job.store.is_down = False
+
+    job.store.is_down = True
+    job.world.schedule_action(job.world.random.uniform(0, OUTAGE_SECONDS), end_outage)
+
+
+def _check_stop_in_outage(job: Job, groups: list[int]) -> None:
+    _start_outage(job)
+    _stop_job(job, groups)
+    job.world.run_until(job.world.now + POLL_SECONDS)
+    _require_seal(job, "a stop in an outage of the store")
+
+
+def _check_stop_in_rollback(job: Job, groups: list[int]) -> None:
+    service = job.get_active_service()
+    if command := job.operations.choose_rollback(job.services.index(service)):
+        job.operations.send_command(command)
+    deadline = job.world.now + FAULT_SECONDS
+    while job.world.now < deadline and not (
+        (state := service.machine.state) and state.history.rollback
+    ):
+        job.world.run_until(job.world.now + ROLLBACK_POLL_SECONDS)
+    job.operations.cancel_commands()
+    for group in groups:
+        job.operator.drain_group(group, force=True)
+    _wait_for_exits(job, groups)
+    job.world.run_until(job.world.now + POLL_SECONDS)
+    _require_seal(job, "a stop in a rollback")
+
+
+def _check_service_shutdown(job: Job, groups: list[int]) -> None:
+    """The service stores the last step beside running groups, which the next service continues."""
+    service = job.get_active_service()
+    if job.world.random.random() < 0.5:
+        _start_outage(job)
+    service.machine.start_shutdown()
+
+    def has_ended() -> bool:
+        last_step = service.machine.get_status().last_step
+        return last_step is not None and not last_step.is_pending
+
+    require(_run_until(job, has_ended, PROGRESS_SECONDS), "P5", "the shutdown does not end")
+    job.world.run_until(job.world.now + job.world.random.uniform(0, FAULT_SECONDS))
+    _require_seal(job, "the service's shutdown")
+    service.kill()
+    job.operator.restart_processes(groups)
+    _require_steps(job, "the service's shutdown")
 
 
 def _check_sealed_resume(job: Job, groups: list[int]) -> None:
@@ -144,13 +216,24 @@ def _check_unsealed_loss(job: Job, groups: list[int]) -> None:
     require(is_resumed and is_kept, "P5", f"a force does not continue from step {upload.step}")
 
 
-def check_store(job: Job) -> None:
+def _prepare_job(job: Job) -> list[int]:
     groups = list(range(job.size.group_count))
     job.bad_batches.clear()  # An older upload repeats them, and no launcher ends their hangs here.
     save_steps(job, groups)
     has_witness = _run_until(job, lambda: _has_current_witness(job), PROGRESS_SECONDS)
     require(has_witness, "P7", "a healthy job has no witness or no upload")
     save_steps(job, groups)
+    return groups
+
+
+def check_store(job: Job) -> None:
+    groups = _prepare_job(job)
     checks = [_check_sealed_resume, _check_sealed_resume, _check_unsealed_loss]
     checks += [_check_witnessed_replacement] * 2 * (len(groups) > 1)
+    job.world.random.choice(checks)(job, groups)
+
+
+def check_last_upload(job: Job) -> None:
+    groups = _prepare_job(job)
+    checks = [_check_stop_in_outage, _check_stop_in_rollback, _check_service_shutdown]
     job.world.random.choice(checks)(job, groups)

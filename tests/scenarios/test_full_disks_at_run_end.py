@@ -1,12 +1,12 @@
-"""Known issues of a run that ends on full disks."""
+"""A run that ends on full disks still writes its last checkpoint."""
 
-from jobs.known_issues import check_promise, parametrize_trigger
+import pytest
 from scenarios.test_restore_points import start_job
 
 from epochfence.protocol import service_messages as messages
 
 
-@parametrize_trigger("is_reserve_exhausted", False, True, "only a later epoch evicts a stripe")
+@pytest.mark.parametrize("is_reserve_exhausted", [False, True])
 def test_last_checkpoint_takes_the_space_of_a_retained_checkpoint(is_reserve_exhausted):
     job = start_job(2, 2)
     job.finish_checkpoint()
@@ -23,4 +23,4 @@ def test_last_checkpoint_takes_the_space_of_a_retained_checkpoint(is_reserve_exh
         job.finish_checkpoint()
     job.run_for(1)
     assert job.get_receivers(messages.Release) == {0, 1}
-    check_promise(job.commit.checkpoint.step == 11, job.list_steps())
+    assert job.commit.checkpoint.step == 11, job.list_steps()
