@@ -99,6 +99,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### Launcher, pool and monitoring
 
+- [A launcher checks one postcondition before it exits](launcher-postcondition.md)
 - [Duties of a lost machine](lost-machines.md)
 - [Failure domains](failure-domains.md)
 - [Logging to a full pipe](log-queue.md)
@@ -222,10 +223,6 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### Exports
 
-- [`convert` did not sync its output](convert-not-synced.md)
-- [`export --data-dir` exported an abandoned history](export-of-abandoned-history.md)
-- [`export --data-dir` took an old copy for proof](export-trusts-old-disk.md)
-- [`export --job-id` accepted any job of the lineage](export-job-id-ignores-rollback.md)
 - [A damaged or archived export ended every launcher](damaged-export-ends-job.md)
 - [A failure after the last step skipped the final export](late-failure-skipped-final-export.md)
 - [A final export without one rank counted as written](incomplete-final-export.md)
@@ -247,11 +244,16 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [An export of a lost step delays a rollback (open)](export-of-a-lost-step-delays-a-rollback.md)
 - [An export of an older checkpoint had no batch position](older-export-without-batch-position.md)
 - [An offline export preceded a rollback that the resume completed](export-during-interrupted-rollback.md)
-- [convert dropped the generation settings](convert-drops-generation-settings.md)
 - [Exports of an abandoned history were taken for current ones](stale-exports-after-restore.md)
 - [Files of two exports were loaded as one](mixed-export.md)
 - [One exporter deleted another's finished export](exporters-delete-each-other.md)
 - [The rows of an old two-dimensional export were joined in the wrong order](old-export-interleaved-rows.md)
+- [`convert` did not sync its output](convert-not-synced.md)
+- [`export --data-dir` exported an abandoned history](export-of-abandoned-history.md)
+- [`export --data-dir` took an old copy for proof](export-trusts-old-disk.md)
+- [`export --job-id` accepted any job of the lineage](export-job-id-ignores-rollback.md)
+- [`final-step-60` held step 20](final-export-had-old-step.md)
+- [convert dropped the generation settings](convert-drops-generation-settings.md)
 
 ### Rollbacks and resizes
 
@@ -285,11 +287,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### Ends of runs, stages and drains
 
-- [A drain or a cordon was confirmed before its copies were restored](departure-confirmed-before-its-copies.md)
-- [`--launcher-count` was ignored without `--quorum`](launcher-count-ignored.md)
-- [`drain` fails in a service restart, although the group leaves](drain-command-failed-in-a-service-restart.md)
-- [`run` exited with 0 after one rank had crashed after its loop](rank-crash-after-the-loop-exited-with-0.md)
 - [A crash between two Replicas was not restarted](crash-between-replicas.md)
+- [A drain or a cordon was confirmed before its copies were restored](departure-confirmed-before-its-copies.md)
 - [A drain stalled the job without --force](drain-below-the-minimum.md)
 - [A drained group that stayed hung never exited](drained-hung-group-never-exited.md)
 - [A drained group trained on in its next Replica](drained-group-opened-next-replica.md)
@@ -310,13 +309,14 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A new run inherited the stop of the last one](next-run-inherits-stop.md)
 - [A pending stop stalled the next run](pending-stop-stalled-the-next-run.md)
 - [A process that started during an outage of the service exited](exit-without-service.md)
+- [A program skipped its code after the loop, and `run` exited with 0](skipped-code-after-the-loop.md)
 - [A program with Gloo collectives could abort at its exit](gloo-abort-at-exit.md)
 - [A rank's crash between two Replicas released its sibling (open)](sibling-released-between-replicas.md)
 - [A rank's next Replica got the release of its previous one](next-replica-got-the-previous-release.md)
 - [A rank's stale Leave released the program's next Replica](stale-leave-released-next-replica.md)
+- [A repeated Replica joined and ended a later run](repeated-stage-joined-later-run.md)
 - [A repeated command waited for a claimed step that too few groups could save](repeated-command-waited-for-claimed-step.md)
 - [A repeated earlier command did not save a claimed step](repeated-command-skipped-claimed-step.md)
-- [A repeated Replica joined and ended a later run](repeated-stage-joined-later-run.md)
 - [A resize and an export ignored a change of the job](commands-ignored-a-changed-job.md)
 - [A restart of the service forgot a drain](service-restart-forgets-a-drain.md)
 - [A restarted program missed the stop of its last Replica](restarted-stages-ignored-the-stop.md)
@@ -325,6 +325,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A restarted rank's earlier Replica released its healthy sibling](restarted-rank-released-its-sibling.md)
 - [A restarted service hides the run's end that a standby has recorded](restarted-service-hides-the-run-end.md)
 - [A resumed run ended below the last saved step](run-ends-below-saved-step.md)
+- [A run ended without its last checkpoint](run-ended-without-checkpoint.md)
 - [A second Replica with another update could not resume](second-stage-could-not-resume.md)
 - [A service restart undoes a confirmed drain](service-restart-undid-a-confirmed-drain.md)
 - [A standby reported a resumed job as stopped](standby-reported-a-stop.md)
@@ -336,6 +337,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [An early launcher took the previous run's end for its own](early-launcher-adopted-previous-run.md)
 - [An empty loop hid the next run from the launcher](empty-loop-hid-the-next-run.md)
 - [An exception in a drained group's cleanup gave exit code 0](drained-cleanup-error-exited-zero.md)
+- [An orderly stop left no seal](stop-left-no-seal.md)
+- [An orderly stop skipped its last upload](stop-skipped-last-upload.md)
 - [Another run's service took over a job](other-run-took-over-a-job.md)
 - [Closing groups did not wait for a group in an earlier stage](earlier-stage-missed-the-last-step.md)
 - [Consecutive commands deadlocked after the service's machine rebooted](repeated-command-kept-the-service.md)
@@ -351,6 +354,9 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [The sibling of a drained rank waited until the end of the run](sibling-missed-a-drain.md)
 - [The update log filled the service's disk](full-disk-stopped-service.md)
 - [Without a launcher, a second Replica stalled two healthy groups of three](second-replica-counted-as-restarted.md)
+- [`--launcher-count` was ignored without `--quorum`](launcher-count-ignored.md)
+- [`drain` fails in a service restart, although the group leaves](drain-command-failed-in-a-service-restart.md)
+- [`run` exited with 0 after one rank had crashed after its loop](rank-crash-after-the-loop-exited-with-0.md)
 
 ### PyTorch and data loading
 
@@ -434,10 +440,6 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### Disks, recovery and standbys
 
-- [`check` failed a correct job whose service file was missing](checker-missing-service-file.md)
-- [`chmod -R` marked the directories of a running job as copies](chmod-marked-running-directories-as-copies.md)
-- [`export --allow-older` ignored retained checkpoints](allow-older-ignored-retained-checkpoints.md)
-- [`recover` named the wrong disks](forced-recovery-named-wrong-disks.md)
 - [A copied empty disk verified old copies](copied-empty-disk-verified-old-copies.md)
 - [A disk that the update log had filled stalled the job for good](full-disk-stall.md)
 - [A failed resume was reported as a job without saved steps](resume-error-denied-saved-steps.md)
@@ -505,14 +507,15 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [The last checkpoint was unrecorded, or had two copies](last-checkpoint-incomplete.md)
 - [The restore point of step 0 was not repaired](first-restore-point-not-repaired.md)
 - [Two old disks refuted a step with a retained checkpoint](old-disks-refuted-a-retained-step.md)
+- [Uploads ended for good](uploads-ended-for-good.md)
+- [`check` failed a correct job whose service file was missing](checker-missing-service-file.md)
+- [`chmod -R` marked the directories of a running job as copies](chmod-marked-running-directories-as-copies.md)
+- [`export --allow-older` ignored retained checkpoints](allow-older-ignored-retained-checkpoints.md)
+- [`recover` named the wrong disks](forced-recovery-named-wrong-disks.md)
 
 ### Other
 
-- [`extend_deadline` waited in a loader worker](extension-waited-in-worker.md)
-- [`extend_deadline` was lost if its block held the GIL](extension-lost-under-gil.md)
-- [`on_saved` ran twice for one step](on-saved-repeated-after-a-lost-commit.md)
-- [`TokenDataset` trained on the headers of appended arrays](token-file-headers.md)
-- [`use_saved_state` yielded states that no step had saved](saved-state-is-not-saved.md)
+- [A URL became a local directory](urls-as-paths.md)
 - [A change next to `break` was dropped](change-at-break-dropped.md)
 - [A checksum that all groups acknowledged was replaced](confirmed-checksum-replaced.md)
 - [A failure without a traceback gave exit code 0](failure-without-traceback.md)
@@ -561,13 +564,13 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A standby took over an upgraded job with default settings](upgraded-job-taken-over-with-defaults.md)
 - [A thread's `Trainer.log` suppresses the loss entries](logging-thread-suppressed-losses.md)
 - [A transfer had no logged end, and the checker excused it](transfer-without-logged-end.md)
-- [A URL became a local directory](urls-as-paths.md)
 - [A write of the loop was undone with only a warning](single-write-undone.md)
 - [An admitted rank installed an older snapshot](admitted-rank-installed-an-older-snapshot.md)
 - [An epoch of one group saved a flipped bit](single-group-saves-flipped-bit.md)
 - [An error on one connection ended the service or its acceptor](connection-errors-end-listeners.md)
 - [An update that only an unreachable group held was adopted in every epoch](unreachable-update-readopted.md)
 - [Another job at a listed address blocked commands and replacements](other-job-at-listed-address.md)
+- [Another user's invitation ended a pool's launcher](invitation-ended-launcher.md)
 - [Any user of the machine could control a job without a token](other-local-users.md)
 - [Computations of 45 s restarted the job after every step](long-computations-restart-job.md)
 - [Failing simulator seeds](failing-simulator-seeds.md)
@@ -596,3 +599,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Two groups got one MASTER_PORT](shared-master-port.md)
 - [Two reproductions of the end of a run now stall](bare-majority-in-reproductions.md)
 - [Updates depended on unseeded generators and on the thread count](update-not-replayable.md)
+- [`TokenDataset` trained on the headers of appended arrays](token-file-headers.md)
+- [`extend_deadline` waited in a loader worker](extension-waited-in-worker.md)
+- [`extend_deadline` was lost if its block held the GIL](extension-lost-under-gil.md)
+- [`on_saved` ran twice for one step](on-saved-repeated-after-a-lost-commit.md)
+- [`use_saved_state` yielded states that no step had saved](saved-state-is-not-saved.md)

@@ -3,7 +3,7 @@
 import signal
 import sys
 
-from jobs.known_issues import check_promise, parametrize_trigger
+import pytest
 from jobs.support import wait_for_result
 
 from epochfence.protocol.records import parse_addresses
@@ -26,7 +26,7 @@ with Replica({"weights": np.zeros(4)}, apply_update) as replica:
 """
 
 
-@parametrize_trigger("is_step_blocked", False, True, "the killed members write no last checkpoint")
+@pytest.mark.parametrize("is_step_blocked", [False, True])
 def test_signalled_launcher_writes_the_final_export(workspace, is_step_blocked):
     options = ("--groups=1", "--data-dir=data", "--export-dir=exports", "--export-every=100000")
     timeout = f"--drain-timeout={0.1 if is_step_blocked else 60}"
@@ -39,4 +39,4 @@ def test_signalled_launcher_writes_the_final_export(workspace, is_step_blocked):
         workspace.set_flag("continue")
     assert launcher.wait_for_exit() == 128 + signal.SIGTERM
     assert "stopped at saved step" in launcher.stderr
-    check_promise(list(workspace.directory.glob("exports/final-*")), launcher.stderr)
+    assert list(workspace.directory.glob("exports/final-*")), launcher.stderr

@@ -5,7 +5,6 @@ import signal
 import sys
 
 import pytest
-from jobs.known_issues import check_promise, mark_known_issue
 
 from epochfence.checkpoint.file import read_export
 
@@ -76,11 +75,10 @@ def start_job(workspace, options, *script_arguments):
     return workspace.start_command("run", *options, "--export-every=1000", "--", *program)
 
 
-@mark_known_issue("the launcher restarts no group with a rank that has succeeded")
 @pytest.mark.parametrize("group_count", [1, 3])
 def test_groups_with_a_successful_rank_restart_for_the_last_checkpoint(workspace, group_count):
     launcher = start_job(workspace, [f"--groups={group_count}"], "kill-in-checkpoint")
-    check_promise(launcher.wait_for_exit() == 0)
+    assert launcher.wait_for_exit() == 0, launcher.stderr
     output = workspace.directory / "exports/final-step-5"
     assert [read_export(output, rank)[0]["weights"][0] for rank in range(2)] == [5, 5]
 
@@ -92,14 +90,13 @@ def test_group_with_a_successful_rank_is_not_restarted_after_the_last_checkpoint
     assert (workspace.directory / "exports/final-step-5").exists()
 
 
-@mark_known_issue("the launcher restarts neither a stopped program nor a rank that has succeeded")
 @pytest.mark.parametrize(("scope", "run_end"), [("group", "stop"), ("rank", "final-step")])
 def test_final_export_follows_a_kill_after_a_stop_or_in_the_rank_scope(workspace, scope, run_end):
     options = ["--groups=1", f"--restart-scope={scope}"]
     launcher = start_job(workspace, options, "kill-in-checkpoint", run_end)
     launcher.wait_for_exit()
     assert "the job finished at saved step" in launcher.stderr
-    check_promise(list(workspace.directory.glob("exports/final-step-*")))
+    assert list(workspace.directory.glob("exports/final-step-*")), launcher.stderr
 
 
 @pytest.mark.parametrize("run_end", ["stop", "break"])

@@ -174,7 +174,8 @@ def test_launcher_whose_group_has_lost_rank_0_exits_with_the_job(workspace):
     time.sleep(1)  # The launchers receive a status in which their groups train.
     kill_command(lost)
     (workspace.directory / "hold-last-step").unlink()
-    assert [launcher.wait_for_exit() for launcher in launchers] == [0] * 3
+    assert [launcher.wait_for_exit() for launcher in launchers] == [8, 0, 0]
+    assert "the job finished without group 0" in launchers[0].stderr
 
 
 def test_launcher_in_the_rendezvous_of_a_finished_job_exits_after_a_service_restart(workspace):

@@ -94,7 +94,7 @@ def test_job_ends_although_a_restarted_group_is_still_starting(workspace, is_ear
     workspace.set_flag("hold-last-step")
     # Both groups must break in the same step, or the later one rightly stalls below the minimum.
     program = create_program_command(**{"break_step" if is_early_exit else "steps": 100})
-    launcher = workspace.start_command("run", "--groups=3", *program)
+    launcher = workspace.start_command("run", "--groups=3", "--close-timeout=1", *program)
     addresses = parse_addresses(launcher.wait_for_address())
     wait_for_result(lambda: fetch_status(addresses).saved_step, "a saved step")
     workspace.set_flag("block-start-1")
@@ -102,7 +102,7 @@ def test_job_ends_although_a_restarted_group_is_still_starting(workspace, is_ear
     late = workspace.wait_for_event("started", group=1, restart_count=1)
     assert is_alive(late.pid)
     (workspace.directory / "hold-last-step").unlink()
-    assert launcher.wait_for_exit() == 0 and "finished without group 1" in launcher.stderr
+    assert launcher.wait_for_exit() == 8 and "finished without group 1" in launcher.stderr
     assert {event.group for event in workspace.get_events("finished")} == {0, 2}
     pids = [event.pid for event in workspace.get_events("started")]
     assert [pid for pid in pids if is_alive(pid)] == []

@@ -190,7 +190,7 @@ def test_machine_that_missed_the_end_and_the_last_service_exits(workspace, direc
         service.process.kill()
     finally:
         send_signal(pids, signal.SIGCONT)
-    assert late.process.wait(4 * OUTAGE_CHECK_SECONDS) == 0
+    assert late.process.wait(4 * OUTAGE_CHECK_SECONDS) == 8
     assert "has finished without group 2" in late.stderr
 
 

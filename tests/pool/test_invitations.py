@@ -2,13 +2,20 @@
 
 import asyncio
 import socket
+from contextlib import nullcontext
 from types import SimpleNamespace
 
+import pytest
+
+from epochfence.errors import RefusedError
+from epochfence.launcher.pool import invitations as invitations_module
 from epochfence.launcher.pool.invitations import MIN_HOST_LIMIT, Invitations, merge_hosts
 from epochfence.launcher.watcher import StatusWatcher
 from epochfence.protocol.records import Address
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.datagrams import decode_datagram, encode_datagram
+
+FOREIGN_ADDRESS = Address("foreign", 4000)
 
 
 def test_only_an_intact_datagram_with_the_same_key_is_accepted():
@@ -27,13 +34,21 @@ def test_absent_hosts_are_kept_up_to_a_limit():
     assert len(hosts) == MIN_HOST_LIMIT and "present" in hosts
 
 
-def test_launcher_with_an_outdated_status_learns_the_active_service():
+@pytest.mark.parametrize("token", ["token", ""])
+def test_launcher_with_an_outdated_status_learns_only_its_own_service(monkeypatch, token):
+    async def connect_async(address, *_):
+        sender.locator.address = Address("standby", 4000)
+        if address == FOREIGN_ADDRESS:
+            raise RefusedError("the client is another user")
+        return nullcontext(address)
+
+    monkeypatch.setattr(invitations_module, "connect_async", connect_async)
     with socket.socket(type=socket.SOCK_DGRAM) as reservation:
         reservation.bind(("127.0.0.1", 0))
         quorum = (Address(*reservation.getsockname()),)
-    invitations = Invitations(SimpleNamespace(quorum=quorum, token="token", run_id="run"))
-    sender, receiver = (StatusWatcher(quorum, Credentials("token", "run")) for _ in range(2))
-    invitations.host, sender.locator.address = "127.0.0.1", Address("standby", 4000)
+    invitations = Invitations(SimpleNamespace(quorum=quorum, token=token, run_id="run"))
+    sender, receiver = (StatusWatcher(quorum, Credentials(token, "run")) for _ in range(2))
+    invitations.host, sender.locator.address = "127.0.0.1", FOREIGN_ADDRESS
     receiver.status = SimpleNamespace(group_count=1, launcher_count=0, stall_kind=None)
 
     async def wait_for_address():
@@ -45,4 +60,4 @@ def test_launcher_with_an_outdated_status_learns_the_active_service():
             await asyncio.sleep(0.05)
 
     asyncio.run(asyncio.wait_for(wait_for_address(), 60))
-    assert receiver.quorum == (*quorum, sender.locator.address)
+    assert receiver.quorum == (*quorum, Address("standby", 4000))

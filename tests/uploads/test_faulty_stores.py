@@ -6,7 +6,9 @@ import time
 from collections import Counter
 
 import pytest
+from jobs.support import wait_for_result
 from uploads.test_chunks import WEIGHTS, upload_weights
+from uploads.test_uploads import get_status, list_run_arguments, list_uploaded_steps
 
 from epochfence.objectstore import chunks, timeouts
 from epochfence.objectstore.chunks import UploadedShard
@@ -75,3 +77,13 @@ def test_upload_completes_although_most_requests_fail(tmp_path, monkeypatch):
     monkeypatch.setattr(DirectoryStore, "write_object", write_third_attempt)
     monkeypatch.setattr(chunks, "RETRY_DELAY_SECONDS", 0.0)
     assert upload_weights(f"file://{tmp_path}") == WEIGHTS.tobytes()
+
+
+def test_job_uploads_again_after_its_marker_has_expired(workspace):
+    url = f"file://{workspace.directory}/store"
+    launcher = workspace.start_command(*list_run_arguments(url, "--upload-interval=1"))
+    launcher.wait_for_matches("uploaded step")
+    (marker,) = workspace.directory.glob("store/markers/*")
+    marker.unlink()
+    step = get_status(launcher.wait_for_address()).saved_step
+    wait_for_result(lambda: list_uploaded_steps(url)[-1] > step + 1 and marker.exists())

@@ -24,7 +24,7 @@ _DESCRIPTIONS = {
     "progress_timeout": "How long most groups wait for a group that still heartbeats.",
     "link_timeout": "How long two groups may report each other as unreachable.",
     "reconfiguration_hold": "How long a voluntary epoch change waits for open transfers.",
-    "close_timeout": "How long closing groups wait for heals, exports and restarting groups.",
+    "close_timeout": "How long closing groups wait for heals and exports, or 10 x for restarts.",
     "batch_lookahead": "Unsaved steps for which a group keeps its batches across an epoch change.",
     "checkpoint_interval": "The most steps between checkpoints.",
     "retained_checkpoints": "Checkpoints kept for `epochfence rollback`, with three copies each.",

@@ -157,7 +157,9 @@ async def _serve_until_signal(
             lines.append(f"dashboard on {scheme}://{await stack.enter_async_context(dashboard)}")
         serving = asyncio.create_task(server.serve_forever())
         stack.enter_context(
-            cancel_on_signal(serving, server.get_status, is_supervised=is_supervised)
+            cancel_on_signal(
+                serving, server.get_status, server.start_shutdown, is_supervised=is_supervised
+            )
         )
         print("\n".join(lines), flush=True)
         with suppress(asyncio.CancelledError):

@@ -95,6 +95,8 @@ class GroupSupervisor:
         """These cover the failures that began on this machine."""
         self.health = HealthMonitor(settings.silence_timeout)
         self.replicas = ReplicaMonitor()
+        self.program_failure = ""
+        """The cause of the last failure, which the timeout of a restart does not replace."""
         self.has_failed_after_run = False
         """It failed after the last step of its run, and no restart has healed since."""
         self.rendezvous: RendezvousClient | None = None
@@ -219,6 +221,13 @@ class GroupSupervisor:
         return bool(self._processes)
 
     @property
+    def is_waiting_for_peers(self) -> bool:
+        """Whether its ranks can do no more until those of another launcher start."""
+        is_connected = self._watcher.get_group_state(self.group) in CONNECTED_STATES
+        is_starting = self.is_running and not all(p.is_open for p in self._read_programs())
+        return self._has_remote_ranks and not (is_connected or is_starting)
+
+    @property
     def has_opened_replica(self) -> bool:
         state = self._watcher.get_group_state(self.group)
         is_previous_state = state == "finished" and self.has_failed_after_run
@@ -241,7 +250,8 @@ class GroupSupervisor:
     def is_failure_final(self) -> bool:
         """Whether the last failure calls for no restart, unless the programs have another run."""
         watcher = self._watcher
-        is_repeated = self.failures.count_at_saved_step > 1
+        # A start that has timed out gets twice the time, for as long as the closing groups wait.
+        is_repeated = self.failures.count_at_saved_step > 1 and not self._starts.has_timed_out
         if not self._is_finished:
             is_last_step = self.failures.saved_step == watcher.saved_step
             return self.has_missed_last_run or (
@@ -300,6 +310,11 @@ class GroupSupervisor:
         self._log_event(logging.WARNING, "restarting, since the job continues with another run")
         return await self.supervise_ranks()
 
+    async def restart_for_checkpoint(self) -> Outcome:
+        """The program rejoins its ended run, so it trains no further."""
+        self._log_event(logging.WARNING, "restarting, since the last step has no checkpoint")
+        return await self.supervise_ranks()
+
     async def _restart_until_done(self) -> Outcome:
         if self._watcher.get_group_state(self.group) in CONNECTED_STATES:
             self._log_event(logging.WARNING, "another launcher or process already runs this group")
@@ -331,6 +346,8 @@ class GroupSupervisor:
                 self._watcher.saved_step,
                 parse_failure_kind(exception),
             )
+            if not (self._starts.has_timed_out and self.program_failure):
+                self.program_failure = self.failures.last_cause
             if outcome := self._find_final_outcome(cause):
                 return outcome
             self._log_event(logging.WARNING, f"{cause}; restarting in {backoff:g} s")
@@ -668,6 +685,9 @@ class GroupSupervisor:
             return True
         return await asyncio.to_thread(any, map(is_directory_locked, self.list_rank_directories()))
 
+    def find_leader_directory(self) -> Path | None:
+        return self.list_rank_directories()[0] if 0 in self._assignment.ranks else None
+
     def list_rank_directories(self) -> list[Path]:
         root = self._settings.data_directory or get_default_directory(self._watcher.quorum)
         return [get_rank_directory(root, self.group, rank) for rank in self._assignment.ranks]
@@ -704,6 +724,13 @@ class GroupSupervisor:
             await self._stop_ranks_of_foreign_group()
         else:
             self._signal_ranks(signal.SIGTERM)
+
+    async def abort_step(self) -> None:
+        """Return once the service has released the group on the last saved step, or has refused."""
+        if self.is_running and self._watcher.has_recent_status:
+            with suppress(RefusedError):
+                command = Drain(self.group, True, self.launcher_id, aborts_step=True)
+                await self._watcher.send_command(command, None)
 
     async def _stop_ranks_of_foreign_group(self) -> None:
         """Stop the ranks of a group whose connected rank 0 has another launcher id.

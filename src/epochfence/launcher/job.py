@@ -27,22 +27,20 @@ from epochfence.launcher.group import CHECK_SECONDS, GroupSupervisor, Outcome
 from epochfence.launcher.locator import ServiceLocator
 from epochfence.launcher.placement import Assignment
 from epochfence.launcher.policy import CONNECTED_STATES, find_crash_loop
+from epochfence.launcher.postcondition import find_storage_error
 from epochfence.launcher.process import has_pending_output
 from epochfence.launcher.resizing import GroupSelection, assign_ranks
 from epochfence.launcher.runs import count_stored_run_ends
-from epochfence.launcher.service import (
-    ServiceSupervisor,
-    create_export_directory,
-    export_final_step,
-)
+from epochfence.launcher.service import ServiceSupervisor, create_export_directory
 from epochfence.launcher.settings import LauncherSettings, RestartScope
-from epochfence.launcher.shutdown import wait_for_drains
+from epochfence.launcher.shutdown import wait_for_drains, wait_for_last_step
 from epochfence.launcher.standby import StandbySupervisor
 from epochfence.launcher.stripes import StripeServer
 from epochfence.launcher.watcher import StatusWatcher
 from epochfence.protocol.member_settings import get_default_directory
 from epochfence.protocol.records import Address
-from epochfence.protocol.status import LauncherStatus, ProgramReport
+from epochfence.protocol.status import LastStepStatus, LauncherStatus, ProgramReport
+from epochfence.quorum.formatting import format_groups
 from epochfence.system.run_file import RunFile
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.sockets import is_loopback_alias, raise_file_limit
@@ -52,6 +50,8 @@ LATE_GROUP_SECONDS = 3.0
 """A group that has not opened its Replica is killed this long after all others have exited."""
 RELAUNCH_SECONDS = 60.0
 """The same limit while the programs of other launchers may start another run."""
+LATE_START_SECONDS = 600.0
+"""The same limit while the programs of other launchers are running."""
 OUTAGE_CHECK_SECONDS = 10.0
 IDLE_SERVICE_SECONDS = 60.0
 PEER_REPORT_LIFETIME_SECONDS = 20.0
@@ -59,6 +59,8 @@ PEER_REPORT_LIFETIME_SECONDS = 20.0
 HANDOVER_DELAY_SECONDS = 2.0
 """Lets the standbys of other released machines end first."""
 HANDOVER_TIMEOUT_SECONDS = 15.0
+MIN_ABORT_TIMEOUT_SECONDS = 5.0
+"""The last checkpoint begins within this time after a step is aborted."""
 _WILDCARD_HOSTS = {"0.0.0.0": LOOPBACK_HOST, "::": "::1"}
 
 
@@ -80,6 +82,7 @@ class _Service(NamedTuple):
 
     task: asyncio.Task[None]
     run: Callable[[], Coroutine[Any, Any, None]]
+    start_shutdown: Callable[[], None]
 
 
 class _SignalReceivedError(Exception):
@@ -101,9 +104,11 @@ class Launcher:
         self._rendezvous_tasks: list[asyncio.Task[None]] = []
         self._signals: list[int] = []
         self._departure_times: dict[int, float] = {}
+        self._restarted_step: int | None = None
+        """The groups were restarted for the checkpoint of this step."""
         self._busy_at = time.monotonic()
         """The last check at which a group could still take part in a run."""
-        self._peers_running_at = self._not_waiting_at = time.monotonic()
+        self._peers_running_at = self._not_waiting_at = self._unfinished_at = time.monotonic()
         self._files = ExitStack()
         self._group_files = self._files.enter_context(ExitStack())
         self._run_file = self._watcher.run.file = self._files.enter_context(closing(RunFile()))
@@ -132,14 +137,14 @@ class Launcher:
 
     async def _end_signalled_run(self) -> None:
         """Stop the service first, so that the resume command is the last line of the log."""
-        if not await self._has_service():
+        has_service = await self._has_service()
+        if self._watcher.status and len(self._signals) == 1:
+            await self._watcher.refresh_status()
+        has_successor = has_service and await self._wait_before_service_exit()
+        if not has_successor and (error := await self._find_storage_error()):
+            logger.error("%s", error)  # The exit code remains that of the signal.
+        if not has_service:
             return
-        await self._watcher.refresh_status()
-        await wait_for_drains(
-            self._watcher.get_all_states, lambda: len(self._signals) > 1, self._watcher.is_uploading
-        )
-        if error := self._find_upload_error():
-            logger.error("%s", error)
         await cancel_tasks(self._background)
         settings, status = self._settings, self._find_final_status()
         if status is None or not (saved_step := status.saved_step):
@@ -150,19 +155,64 @@ class Launcher:
             try:
                 check_resumable(settings.data_directory, saved_step)
             except StorageError as error:
-                logger.error("%s", error)
-                return
-            export = self._start_task(export_final_step(settings, status, "was stopped"))
+                if not status.sealed_url:
+                    logger.error("%s", error)
+                    return
             try:
                 with suppress(_SignalReceivedError):
-                    await self._wait_until(export.done, handled_signal_count=1)
+                    await self._export_final_step(status, "was stopped", handled_signal_count=1)
             except (CommandError, ConfigurationError) as error:
-                logger.error("%s", error)  # The exit code remains that of the signal.
+                logger.error("%s", error)
         logger.info(
             "stopped at saved step %d; to resume, repeat the command with --data-dir %s",
             saved_step,
             settings.data_directory or get_default_directory(settings.quorum),
         )
+
+    def _has_second_signal(self) -> bool:
+        return len(self._signals) > 1
+
+    async def _wait_before_service_exit(self) -> bool:
+        """Return whether a standby has taken over, or else have the last step stored.
+
+        Other launchers may get their signals later, and upload nothing without a service.
+        """
+        watcher, service = self._watcher, self._service
+        await wait_for_drains(watcher.get_all_states, self._has_second_signal, watcher.is_storing)
+        status = watcher.status
+        if not (service and status and status.has_store and status.all_states & CONNECTED_STATES):
+            return False
+        if self._has_second_signal():
+            return False
+        can_continue = status.stall_kind is None and not watcher.is_job_finished
+        if can_continue and await self._hand_over_service(service, self._has_second_signal):
+            return True
+        logger.info("storing the last saved step, since the other groups lose their service")
+
+        def get_last_step() -> LastStepStatus | None:
+            service.start_shutdown()  # The service may have restarted.
+            return watcher.get_recent_last_step()
+
+        await wait_for_last_step(get_last_step, self._has_second_signal)
+        return False
+
+    async def _find_storage_error(self) -> str | None:
+        finished = (g.find_leader_directory() for g in self._groups if g.has_ended_loop)
+        directories, status = list(filter(None, finished)), self._watcher.status
+        is_drained = self._signals or (status and status.drained_groups)
+        is_stopped = bool(is_drained) or not all(group.has_ended_loop for group in self._groups)
+        return await find_storage_error(
+            self._watcher, directories, self._has_second_signal, is_stopped=is_stopped
+        )
+
+    async def _export_final_step(
+        self, status: LauncherStatus, outcome: str, handled_signal_count: int = 0
+    ) -> None:
+        if self._settings.export_directory and self._settings.data_directory:
+            from epochfence.launcher.final_export import export_final_step  # It imports numpy.
+
+            export = self._start_task(export_final_step(self._settings, status, outcome))
+            await self._wait_until(export.done, handled_signal_count)
 
     def _find_final_status(self) -> LauncherStatus | None:
         """Return the last status. If the service has restarted since, the disks have its step."""
@@ -172,6 +222,10 @@ class Launcher:
             from epochfence.checkpoint.resumability import find_stored_step  # It imports numpy.
 
             if stored := find_stored_step(directory):
+                last_step = self._watcher.last_step
+                if last_step and last_step.step >= stored[1]:  # The disks may be old ones.
+                    stored = (stored[0], last_step.step)
+                    status = replace(status, last_step=last_step)
                 return replace(status, job_id=stored[0], saved_step=stored[1])
         return status
 
@@ -201,7 +255,8 @@ class Launcher:
 
     def _start_standby(self, standby: StandbySupervisor) -> None:
         run = partial(self._run_standby, standby)
-        self._standby, self._service = standby, _Service(self._start_task(run()), run)
+        self._standby = standby
+        self._service = _Service(self._start_task(run()), run, standby.start_shutdown)
 
     def _start_coordination(self) -> None:
         if self._settings.standby:
@@ -226,7 +281,8 @@ class Launcher:
         if settings.service:
             service = ServiceSupervisor(settings, settings.service)
             run_service = service.supervise_service
-            self._service = _Service(self._start_task(run_service()), run_service)
+            task = self._start_task(run_service())
+            self._service = _Service(task, run_service, service.start_shutdown)
             await self._wait_until(service.listening.is_set)
             host, port = service.address.host, service.address.port
             if is_loopback_alias(settings.service.listen.host, settings.token):
@@ -254,8 +310,9 @@ class Launcher:
         is_whole_job = self._selection.is_whole_job
         has_moved_groups = is_whole_job and await self._has_moved_groups(exited_at)
         if self._service and (has_moved_groups or not is_whole_job) and await self._has_service():
-            serving = self._start_task(self._hand_over_or_serve(*self._service))
+            serving = self._start_task(self._hand_over_or_serve(self._service))
             await self._wait_until(lambda: self._check_groups() and serving.done())
+        await self._wait_until(lambda: not watcher.is_storing())
         await cancel_tasks([exporter] if exporter else [])
         if not watcher.is_job_finished and (abandoned := self._find_groups(Outcome.ABANDONED)):
             raise self._create_abandonment_error(abandoned[0])
@@ -266,7 +323,20 @@ class Launcher:
                 "further, repeat the command, or use `epochfence export` to keep that step",
                 ExitCode.MEMBERS_FAILED,
             )
-        final_status = self._find_final_status()
+        storage_error = await self._find_storage_error()
+        try:
+            await self._export_result(has_moved_groups=has_moved_groups)
+            self._check_final_failures()
+        except (CommandError, ConfigurationError):
+            if storage_error:
+                logger.error("%s", storage_error)
+            raise
+        if storage_error:
+            raise CommandError(storage_error, ExitCode.FAILURE)
+
+    async def _export_result(self, *, has_moved_groups: bool) -> None:
+        settings, watcher = self._settings, self._watcher
+        final_status, is_whole_job = self._find_final_status(), self._selection.is_whole_job
         if final_status is not None and final_status.saved_step is not None:
             if watcher.is_job_finished:
                 logger.info("the job finished at saved step %d", final_status.saved_step)
@@ -277,19 +347,12 @@ class Launcher:
                 )
             elif is_whole_job:
                 outcome = "finished" if watcher.is_job_finished else "was stopped"
-                export = export_final_step(settings, final_status, outcome)
-                await self._wait_until(self._start_task(export).done)
-        self._check_final_failures()
-        if watcher.is_job_finished and (error := self._find_upload_error()):
-            raise CommandError(error, ExitCode.FAILURE)
-
-    def _find_upload_error(self) -> str | None:
-        if (status := self._watcher.status) is None or not status.upload_error:
-            return None
-        return (
-            f"saved step {status.saved_step} is only on the data directories, so keep them and "
-            f"repeat the command: {status.upload_error}"
-        )
+                await self._export_final_step(final_status, outcome)
+        elif is_whole_job and settings.export_directory and watcher.has_saved_step:
+            raise CommandError(
+                "writing no final export, since neither a service nor --data-dir shows the last "
+                "saved step; repeat the command"
+            )
 
     async def _has_moved_groups(self, exited_at: float) -> bool:
         """Return whether the run continues with processes that this launcher has not started.
@@ -495,10 +558,31 @@ class Launcher:
             if not (watcher.is_job_finished or group.is_failure_final):
                 self._groups[group] = asyncio.create_task(group.resume_supervision())
 
+    def _restart_for_checkpoint(self) -> None:
+        """Restart the groups once if all have failed before they had stored the last step."""
+        watcher, last_step = self._watcher, self._watcher.get_recent_last_step()
+        if not (last_step and last_step.lacks_checkpoint and watcher.is_job_finished):
+            return
+        if last_step.is_pending or self._restarted_step == last_step.step:
+            return
+        if self._find_active_groups():
+            return
+        failed = {group.group for group in self._find_groups(Outcome.FAILED_AFTER_LEAVING)}
+        for group in self._groups:
+            if group.group in failed and group.is_restartable:
+                self._restarted_step = last_step.step
+                self._groups[group] = asyncio.create_task(group.restart_for_checkpoint())
+        self._departure_times.clear()
+
     def _report_programs(self, active: list[GroupSupervisor]) -> None:
         runs = self._watcher.run.update_run_range()
         first_run = runs[0] if runs else 0
-        expected = tuple((each.group, max(first_run, each.count_left_runs())) for each in active)
+        if not self._watcher.is_job_finished:
+            self._unfinished_at = time.monotonic()
+        # The closing groups would wait for minutes, although a machine may be lost for good.
+        is_overdue = time.monotonic() > self._unfinished_at + RELAUNCH_SECONDS
+        awaited = (each for each in active if not (is_overdue and each.is_waiting_for_peers))
+        expected = tuple((each.group, max(first_run, each.count_left_runs())) for each in awaited)
         report = ProgramReport(runs, bool(active), self._count_failed_ranks(), expected)
         self._watcher.report_programs(report)
 
@@ -516,6 +600,7 @@ class Launcher:
         """Return whether all groups have ended. Raises CommandError if the job cannot go on."""
         watcher, status = self._watcher, self._get_status()
         self._resume_groups()
+        self._restart_for_checkpoint()
         self._report_programs(active := self._find_active_groups())
         if active or watcher.peers.is_running:
             self._peers_running_at = time.monotonic()
@@ -559,7 +644,11 @@ class Launcher:
             self._busy_at = now
         is_waiting = not any(group.is_running for group in active)
         is_last = self._selection.is_whole_job or is_waiting
-        if now - self._busy_at > (LATE_GROUP_SECONDS if is_last else RELAUNCH_SECONDS):
+        timeout = LATE_GROUP_SECONDS if is_last else RELAUNCH_SECONDS
+        is_starting = not (is_last or all(group.is_waiting_for_peers for group in active))
+        if is_starting and self._may_peers_continue():  # Their closes wait for these groups.
+            timeout = LATE_START_SECONDS
+        if now - self._busy_at > timeout:
             for group in active:
                 if not self._groups[group].cancelling():
                     logger.warning(
@@ -614,7 +703,7 @@ class Launcher:
         return CommandError(message, ExitCode.MEMBERS_FAILED)
 
     def _check_final_failures(self) -> None:
-        """Raise CommandError if a program failed after the last step."""
+        """Raise CommandError if a program failed after the last step, or has not reached it."""
         watcher, failed = self._watcher, self._find_groups(Outcome.FAILED_AFTER_LEAVING)
         exited, drained = self._find_groups(Outcome.SUCCEEDED), self._get_status().drained_groups
         succeeded = [group for group in exited if not group.was_released_after_failure]
@@ -624,37 +713,44 @@ class Launcher:
             incomplete = [g for g in incomplete if g.group in completed or g.has_missed_last_run]
         failed += [group for group in self._groups if group.failures.is_memory_fault_possible]
         if failed := failed or [group for group in incomplete if group.has_failed_after_run]:
-            message = f"the job finished, but {failed[0].failures.last_cause}"
+            message = f"the job finished, but {failed[0].program_failure}"
             raise CommandError(message, ExitCode.MEMBERS_FAILED)
         stopped = self._find_groups(Outcome.STOPPED)
         stopped += [group for group in succeeded if not group.has_ended_loop]
         left = {group.group for group in stopped if not group.count_left_runs()}
-        for group in incomplete:
-            if group.group not in left and not watcher.is_surplus(group.group):
-                logger.warning(
-                    "the job finished without group %d, whose code after the loop did not run; to "
-                    "run it, repeat the command on all machines; %s",
-                    group.group,
-                    group.failures.last_cause or "it started too late",
-                )
+        if late := [g for g in incomplete if not (g.group in left or watcher.is_surplus(g.group))]:
+            raise CommandError(
+                f"the job finished without {format_groups({g.group for g in late})}, whose code "
+                "after the loop did not run; to run it, repeat the command on all machines; "
+                + (late[0].failures.last_cause or "it started too late"),
+                ExitCode.MEMBERS_FAILED,
+            )
 
-    async def _hand_over_or_serve(
-        self, service_task: asyncio.Task[None], run_service: Callable[[], Coroutine[Any, Any, None]]
-    ) -> None:
+    async def _hand_over_service(
+        self, service: _Service, is_interrupted: Callable[[], bool]
+    ) -> bool:
+        """Return whether a standby has taken over. Otherwise this launcher's service runs."""
+        watcher = self._watcher
+        if not await watcher.locator.has_standby():
+            return False
+        logger.info("handing the quorum service over to a standby")
+        await cancel_tasks([service.task])
+        stopped_at = time.monotonic()
+        while time.monotonic() < stopped_at + HANDOVER_TIMEOUT_SECONDS and not is_interrupted():
+            await asyncio.sleep(CHECK_SECONDS)
+            await watcher.refresh_status()
+            if watcher.requested_at > stopped_at:
+                return True
+        self._service = service._replace(task=self._start_task(service.run()))
+        return False
+
+    async def _hand_over_or_serve(self, service: _Service) -> None:
         """A released machine stops its service, and restarts it if no other one takes over."""
-        watcher, is_released = self._watcher, not self._selection.selected
+        is_released = not self._selection.selected
         await asyncio.sleep(HANDOVER_DELAY_SECONDS if is_released else 0)
-        if is_released and not watcher.is_job_finished and await watcher.locator.has_standby():
-            logger.info("handing the quorum service over to a standby")
-            await cancel_tasks([service_task])
-            stopped_at = time.monotonic()
-            while time.monotonic() < stopped_at + HANDOVER_TIMEOUT_SECONDS:
-                await asyncio.sleep(CHECK_SECONDS)
-                await watcher.refresh_status()
-                if watcher.requested_at > stopped_at:
-                    return
-            self._start_task(run_service())
-        await self._serve_other_launchers()
+        may_hand_over = is_released and not self._watcher.is_job_finished
+        if not (may_hand_over and await self._hand_over_service(service, lambda: False)):
+            await self._serve_other_launchers()
 
     def _have_programs_completed(self) -> bool:
         """Return whether all groups have exited after their last Replica, without a drain."""
@@ -704,31 +800,33 @@ class Launcher:
                 return
             await asyncio.sleep(CHECK_SECONDS)
 
-    async def _stop_groups(self) -> None:
-        """Drain the running groups until the timeout or a second signal, then kill them."""
-        settings, watcher = self._settings, self._watcher
-        directories = [
-            path
-            for group in self._groups
-            if group.is_running
-            for path in group.list_rank_directories()
-        ]
+    async def _wait_for_exits(self, tasks: list[asyncio.Task[None]], timeout: float) -> bool:
+        """Return False if a group still runs after `timeout`, or once all `tasks` are done."""
+        watcher = self._watcher
+        running = [group for group in self._groups if group.is_running]
+        directories = [path for group in running for path in group.list_rank_directories()]
         deadline = asyncio.create_task(
             wait_for_drain_deadline(
-                settings.drain_timeout,
-                directories,
-                lambda: watcher.saved_step,
-                watcher.is_uploading,
+                timeout, directories, lambda: watcher.saved_step, watcher.is_storing
             )
         )
-        drains = [
-            asyncio.create_task(group.drain_ranks(timeout=None))
-            for group, task in self._groups.items()
-            if not task.done()
-        ]
-        while len(self._signals) < 2 and any(group.is_running for group in self._groups):
-            if deadline.done():
+        try:
+            while not self._has_second_signal() and any(g.is_running for g in self._groups):
+                if deadline.done() or (tasks and all(task.done() for task in tasks)):
+                    return False
+                await asyncio.sleep(CHECK_SECONDS)
+            return True
+        finally:
+            await cancel_tasks([deadline])
+
+    async def _stop_groups(self) -> None:
+        """Drain the running groups until the timeout or a second signal, then kill them."""
+        timeout, groups = self._settings.drain_timeout, self._find_active_groups()
+        drains = [asyncio.create_task(group.drain_ranks(timeout=None)) for group in groups]
+        aborts = []
+        if not await self._wait_for_exits([], timeout):
+            # A step that outlasts the timeout must not cost the last step its checkpoint.
+            aborts = [asyncio.create_task(group.abort_step()) for group in groups]
+            if not await self._wait_for_exits(aborts, max(timeout, MIN_ABORT_TIMEOUT_SECONDS)):
                 logger.warning("killing the members that did not exit within --drain-timeout")
-                break
-            await asyncio.sleep(CHECK_SECONDS)
-        await cancel_tasks([deadline, *drains, *self._groups.values()])
+        await cancel_tasks([*drains, *aborts, *self._groups.values()])

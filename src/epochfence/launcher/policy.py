@@ -71,6 +71,11 @@ class StartMonitor:
         """None once the current start has opened its Replica."""
         self._timeout_count = 0
 
+    @property
+    def has_timed_out(self) -> bool:
+        """Whether a start has timed out since the last one that opened its Replica."""
+        return self._timeout_count > 0
+
     def record_start(self, now: float) -> None:
         self._started_at = now
 

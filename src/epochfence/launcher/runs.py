@@ -26,6 +26,15 @@ def _read_progress(leader_directory: Path, job_id: str) -> ProgressRecord | None
     return None
 
 
+def has_last_checkpoint(leader_directory: Path, job_id: str) -> bool:
+    """Return whether the group's last commit record names a checkpoint of its own step."""
+    record = _read_progress(leader_directory, job_id)
+    commit = record.commit if record else None
+    return bool(
+        commit and (commit.has_head_checkpoint or commit.checkpoint == commit.value.snapshot)
+    )
+
+
 def count_stored_run_ends(data_directory: Path, job_id: str) -> int:
     """Return the number of ended runs, by the records of some groups in a shared directory."""
     paths, count = list(data_directory.glob("group-*")), 0

@@ -6,11 +6,9 @@ import os
 import signal
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
-
-from msgspec.structs import replace
 
 from epochfence.errors import ConfigurationError, StorageError
 from epochfence.launcher.errors import CommandError, ExitCode
@@ -23,9 +21,8 @@ from epochfence.launcher.process import (
     start_process,
 )
 from epochfence.launcher.settings import LauncherSettings, ServiceSettings
-from epochfence.launcher.shutdown import SERVICE_STOP_SIGNAL
-from epochfence.protocol.records import get_lineage_id, parse_address
-from epochfence.protocol.status import LauncherStatus
+from epochfence.launcher.shutdown import SERVICE_SHUTDOWN_SIGNAL, SERVICE_STOP_SIGNAL
+from epochfence.protocol.records import parse_address
 
 logger = logging.getLogger(__name__)
 LISTENING_PREFIX = "listening on "
@@ -51,6 +48,11 @@ class ServiceSupervisor:
         self._settings, self._arguments = settings, service.arguments
         self.address, self._http = service.listen, service.http
         self.listening = asyncio.Event()
+        self._process: ChildProcess | None = None
+
+    def start_shutdown(self) -> None:
+        if self._process:
+            self._process.send_signal(SERVICE_SHUTDOWN_SIGNAL)
 
     def _parse_output(self, lines: bytes) -> None:
         """Keep the ports of the first start for all later starts."""
@@ -80,7 +82,11 @@ class ServiceSupervisor:
             command, self._settings.environment, handle_stdout, create_line_writer(STDERR)
         ) as process:
             logger.info("started the %s (pid %d)", self._name, process.pid)
-            return await _wait_or_terminate(process, SERVICE_STOP_SIGNAL)
+            self._process = process
+            try:
+                return await _wait_or_terminate(process, SERVICE_STOP_SIGNAL)
+            finally:
+                self._process = None
 
     async def supervise_service(self) -> None:
         """Restart the service if it is killed, or exits after listening. Cancelling stops it."""
@@ -108,13 +114,15 @@ def create_export_directory(directory: Path) -> None:
         raise StorageError(f"cannot write to --export-dir={directory}: {error}") from error
 
 
-async def _run_export(settings: LauncherSettings, arguments: Sequence[str]) -> int:
+async def run_export(
+    settings: LauncherSettings, arguments: Sequence[str], format_line: Callable[[str], str] = str
+) -> int:
     command = [*EPOCHFENCE_COMMAND, "export", f"--log-format={settings.log_format}", *arguments]
     environment = {k: v for k, v in settings.environment.items() if k != "EPOCHFENCE_QUORUM"}
 
     def log_lines(lines: bytes) -> None:
         for line in lines.decode(errors="replace").splitlines():
-            logger.info("%s", line)
+            logger.info("%s", format_line(line))
 
     async with start_process(
         command, environment, log_lines, create_line_writer(STDERR)
@@ -139,7 +147,7 @@ async def supervise_exports(
     while True:
         started_at = time.monotonic()
         try:
-            exit_code = await _run_export(settings, arguments)
+            exit_code = await run_export(settings, arguments)
             cause = f"the exporter {describe_exit(exit_code)}"
         except ConfigurationError as error:  # As at a limit on threads or processes.
             exit_code, cause = ExitCode.FAILURE, f"for the exporter, {error}"
@@ -148,45 +156,3 @@ async def supervise_exports(
         backoff = failures.record_failure(cause, time.monotonic() - started_at)
         logger.warning("%s; restarting in %g s", cause, backoff)
         await asyncio.sleep(backoff)
-
-
-async def export_final_step(
-    settings: LauncherSettings, status: LauncherStatus, outcome: str = "finished"
-) -> None:
-    if settings.export_directory is None or settings.data_directory is None:
-        return
-    from epochfence.checkpoint import export  # It imports numpy.
-    from epochfence.checkpoint.file import find_any_rank_info
-    from epochfence.checkpoint.resumability import find_stored_step
-    from epochfence.checkpoint.uploaded import find_upload
-
-    has_disks = status.sealed_url is None or find_stored_step(settings.data_directory) is not None
-    if (
-        status.sealed_url and not has_disks
-    ):  # The job has resumed from its store, and had no step left.
-        status = replace(status, job_id=find_upload(status.sealed_url).epoch.job.full_id)
-    default_output = output = settings.export_directory / f"final-step-{status.saved_step or 0}"
-    stored_id = status.job_id
-    if export.is_output_occupied(output):
-        stored_id = stored.job_id if (stored := find_any_rank_info(output)) else None
-    if stored_id != status.job_id:
-        # The scheduler may wipe the data directory, so the result is stored before the error.
-        output = output.with_name(f"{output.name}-{status.job_id}")
-    if output.exists() and has_disks:
-        head_info = export.read_head_info([settings.data_directory])
-        export.rename_abandoned_export(output, head_info, requires_all_ranks=True)
-    source = (
-        f"--data-dir={settings.data_directory}"
-        if has_disks
-        else f"--checkpoint-url={status.sealed_url}"
-    )
-    arguments = [source, f"--output={output}"]
-    is_exported = export.is_output_occupied(output)
-    if not is_exported and (exit_code := await _run_export(settings, arguments)):
-        message = f"the job {outcome}, but the export to {output} failed"
-        raise CommandError(message, max(exit_code, ExitCode.FAILURE))
-    if get_lineage_id(stored_id or "") != get_lineage_id(status.job_id or ""):
-        raise ConfigurationError(
-            f"the job {outcome}, but {default_output} is not an export of job {status.job_id}; "
-            f"its final step is in {output}"
-        )

@@ -23,6 +23,11 @@ class StandbySupervisor:
     def __init__(self, settings: LauncherSettings, standby: ServiceSettings) -> None:
         self._settings, self._standby = settings, standby
         self.address: Address | None = None
+        self._supervisor: ServiceSupervisor | None = None
+
+    def start_shutdown(self) -> None:
+        if self._supervisor:
+            self._supervisor.start_shutdown()
 
     @property
     def is_listed(self) -> bool:
@@ -54,7 +59,8 @@ class StandbySupervisor:
             self.address = Address(host, port)
             address = Address(listen.host or host, port)
             service = ServiceSettings(address, None, self._standby.arguments)
-            await ServiceSupervisor(settings, service, "standby").supervise_service()
+            self._supervisor = ServiceSupervisor(settings, service, "standby")
+            await self._supervisor.supervise_service()
 
     async def has_taken_over(self) -> bool:
         info = None

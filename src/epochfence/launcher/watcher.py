@@ -17,11 +17,13 @@ from epochfence.group.dialer import get_refusal_timeout
 from epochfence.launcher.backoff import QUEUE_TIMEOUT_SECONDS
 from epochfence.launcher.locator import ServiceLocator
 from epochfence.launcher.runs import RunTracker, count_left_runs
+from epochfence.launcher.shutdown import is_storing_last_step
 from epochfence.protocol.member_settings import get_default_directory
 from epochfence.protocol.records import Address, get_lineage_id, parse_address
 from epochfence.protocol.service_messages import FromService, ToService
 from epochfence.protocol.status import (
     GroupState,
+    LastStepStatus,
     LauncherStatus,
     PeerPrograms,
     ProgramReport,
@@ -53,6 +55,9 @@ class StatusWatcher:
         """The last status. It is kept while the service is unreachable."""
         self.saved_step = 0
         """The last one that a service reported. A recovering service reports none."""
+        self.last_step: LastStepStatus | None = None
+        """That of the status from which `saved_step` is."""
+        self.has_saved_step = False
         self.is_resuming = False
         """The job has a history, but no service has reported its last step since a recovery."""
         self.requested_at = -math.inf
@@ -109,13 +114,19 @@ class StatusWatcher:
             self.status is not None and self.status.has_epoch and group >= self.status.group_limit
         )
 
-    def is_uploading(self) -> bool:
-        """Return whether a recent status says that the leaving groups wait for an upload."""
-        is_recent = (
-            time.monotonic() - self.requested_at
-            < 3 * self.refresh_seconds + REQUEST_TIMEOUT_SECONDS
-        )
-        return self.status is not None and self.status.is_uploading and is_recent
+    @property
+    def has_recent_status(self) -> bool:
+        age = time.monotonic() - self.requested_at
+        return age < 3 * self.refresh_seconds + REQUEST_TIMEOUT_SECONDS
+
+    def get_recent_last_step(self) -> LastStepStatus | None:
+        return self.status.last_step if self.status and self.has_recent_status else None
+
+    def is_storing(self) -> bool:
+        """Return whether a recent status says that the leaving groups store the last step."""
+        if self.status is None or not self.has_recent_status:
+            return False
+        return is_storing_last_step(self.status.last_step, is_uploading=self.status.is_uploading)
 
     def get_all_states(self) -> frozenset[GroupState]:
         return self.status.all_states if self.status else frozenset()
@@ -248,6 +259,7 @@ class StatusWatcher:
             self.is_resuming |= answer.is_resuming
             if answer.saved_step is not None:
                 self.saved_step, self.is_resuming = answer.saved_step, False
+                self.last_step, self.has_saved_step = answer.last_step, True
             if answer.job_id and answer.has_epoch:
                 self.credentials.learn_job_id(get_lineage_id(answer.job_id))
             self.run.record_status(answer)

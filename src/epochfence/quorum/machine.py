@@ -145,7 +145,7 @@ class QuorumMachine:
 
     def start_shutdown(self) -> None:
         """Save no further step of a job with a store, and upload the last one."""
-        self.state.store.start_shutdown()
+        self.state.store.start_shutdown(self.state.now)
         self.state.request_advance()
 
     def count_refusal(self) -> None:
@@ -192,6 +192,7 @@ class QuorumMachine:
             stopping.advance_stop(state)
             stages.advance_stages(state)
             operations.advance_operation(state)
+            last_step.advance_shutdown(state)
             boundary.resolve_hold(state)
             membership.advance_membership(state)
             commit.try_commit(state)
@@ -207,7 +208,6 @@ class QuorumMachine:
                 self._raise_term(state.term)  # The recovery returns to the parent's last step.
                 return
             departures.advance_departures(state)
-            last_step.advance_shutdown(state)
         exports.advance_exports(state)
         store.advance_store(state)
         state.store.set_last_step(last_step.create_last_step_status(state))

@@ -8,11 +8,13 @@ import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
-from epochfence.errors import ConfigurationError
+from epochfence.errors import ConfigurationError, RefusedError
 from epochfence.launcher.settings import LauncherSettings
 from epochfence.launcher.watcher import StatusWatcher
-from epochfence.protocol.records import parse_address
+from epochfence.protocol.records import Address, parse_address
 from epochfence.transport.datagrams import receive_datagram, send_datagrams
+from epochfence.transport.handshake import Channel
+from epochfence.transport.sockets import connect_async
 
 INTERVAL_SECONDS = 1.0
 LISTEN_SECONDS = 5.0
@@ -31,7 +33,7 @@ def merge_hosts(stored: tuple[str, ...], current: Sequence[str]) -> tuple[str, .
 class Invitations:
     """A datagram has an HMAC and an address. Its UDP port is that of the first `--quorum` address.
 
-    It is only a hint, since the connection to that address has the usual handshake.
+    It is only a hint: anyone may replay it, and without a token any user can create it.
     """
 
     def __init__(self, settings: LauncherSettings) -> None:
@@ -40,15 +42,20 @@ class Invitations:
         self.host = ""
         """This machine's address, once it is known."""
 
+    async def _verify_address(self, watcher: StatusWatcher, address: Address) -> None:
+        """Learn `address` after a handshake, since a known address's refusal ends the launcher."""
+        with await connect_async(address, Channel.SERVICE, watcher.credentials):
+            watcher.locator.known.learn_addresses([address])
+
     async def receive_invitations(self, watcher: StatusWatcher) -> None:
         """Run until cancelled. The port is open only while no service reports saved steps."""
         await asyncio.sleep(INTERVAL_SECONDS)
         while True:
-            with suppress(OSError, ConfigurationError, UnicodeError):
+            with suppress(OSError, ConfigurationError, RefusedError, UnicodeError):
                 async with asyncio.timeout(LISTEN_SECONDS):
                     if self.host and watcher.is_job_stalled:
                         payload = await receive_datagram(self._key, self.host, self._port)
-                        watcher.locator.known.learn_addresses([parse_address(payload.decode())])
+                        await self._verify_address(watcher, parse_address(payload.decode()))
             await asyncio.sleep(INTERVAL_SECONDS / 10)
 
     async def send_invitations(

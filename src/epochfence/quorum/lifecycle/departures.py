@@ -21,6 +21,11 @@ from epochfence.quorum.state import Group, JobState
 from epochfence.quorum.store.coordinator import can_store_last_step, upload_last_step
 
 DRAIN_SILENCE_SECONDS = 5.0
+RESTART_TIMEOUT_FACTOR = 10
+"""A close waits this many times `close_timeout` for a group that its launcher is running.
+
+A start and a heal may take minutes, and that group's code after the loop needs the last step.
+"""
 
 
 def _has_reported_head(state: JobState, group: Group) -> bool:
@@ -313,11 +318,13 @@ def advance_departures(state: JobState) -> None:
         _is_stage_expected(state, group) for group in state.configured_groups
     )
     for group in (each for each in leaving if not _are_stripes_needed(state, each)):
-        is_awaited = is_serving or group.id in waiting or (group.run.number or 0) >= expected_run
+        is_expected = (group.run.number or 0) >= expected_run
+        is_awaited = is_serving or group.id in waiting or is_expected
         # Replicas of earlier stages would wait for each other.
         if group.run.number == state.run_end.number and not state.is_in_earlier_stage(group):
             is_awaited |= is_stage_expected
-        timeout = state.settings.close_timeout if is_stored else LAST_CHECKPOINT_TIMEOUT_SECONDS
+        timeout = state.settings.close_timeout * (RESTART_TIMEOUT_FACTOR if is_expected else 1)
+        timeout = min(timeout if is_stored else math.inf, LAST_CHECKPOINT_TIMEOUT_SECONDS)
         is_needed = state.is_at_head(group) and is_awaited and not group.departure.is_drain
         is_needed |= not is_stored and can_store_last_step(state, group)
         if not is_needed or state.has_reached(group.departure.leaving_since + timeout):

@@ -6,6 +6,9 @@ from epochfence.quorum.replication.checkpoints import get_head_holders
 from epochfence.quorum.state import JobState
 from epochfence.quorum.store import coordinator as store
 
+BOUNDARY_TIMEOUT_SECONDS = 5.0
+"""A shutdown aborts a longer step. The disks may then have that step, although it is not saved."""
+
 
 def advance_shutdown(state: JobState) -> None:
     """The groups upload nothing without a service, so a later signal would be too late.
@@ -13,6 +16,10 @@ def advance_shutdown(state: JobState) -> None:
     They stay connected, and a service that starts later continues the job with them.
     """
     if not state.store.is_shutting_down or state.commit is None or state.is_adopted_step_claimed:
+        return
+    is_stalled = state.change.causes or departures.is_boundary_unreachable(state)
+    deadline = state.store.shutdown_started_at + BOUNDARY_TIMEOUT_SECONDS
+    if not (state.change.hold or is_stalled or state.has_reached(deadline)):
         return
     state.change.drop_proposal()
     for group in state.get_members():

@@ -113,8 +113,7 @@ class StoreState:
         self._final_failure_times: list[float] = []
         self.parent_write: CheckpointWrite | None = None
         """During a rollback's load, this is the write of the last saved step's checkpoint."""
-        self.is_shutting_down = False
-        """The service is about to exit, so it starts no epoch, and stores the last saved step."""
+        self.shutdown_started_at = math.inf
         self.last_step: LastStepStatus | None = None
         self.reported_error = ""
         self.required_term: Term | None = None
@@ -228,8 +227,13 @@ class StoreState:
     def set_last_step(self, last_step: LastStepStatus | None) -> None:
         self.last_step = last_step
 
-    def start_shutdown(self) -> None:
-        self.is_shutting_down = True
+    @property
+    def is_shutting_down(self) -> bool:
+        """The service is about to exit, so it starts no epoch, and stores the last saved step."""
+        return self.shutdown_started_at < math.inf
+
+    def start_shutdown(self, now: float) -> None:
+        self.shutdown_started_at = min(self.shutdown_started_at, now)
 
     def record_reported_error(self, error: str) -> None:
         self.reported_error = error

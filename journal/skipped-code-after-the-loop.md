@@ -1,0 +1,21 @@
+# A program skipped its code after the loop, and `run` exited with 0
+
+**Found by.** Model testers.
+
+**Symptom.** A group whose restart took 80 s never reached the last step. With `load_best_model_at_end`, a group without that checkpoint exited inside `train()`.
+
+**Cause.** The closing groups waited 60 s for any group, and the launcher only warned. It also gave up after two start timeouts. The Trainer raised `MemberReleased`.
+
+**Fix.** A close waits ten times `--close-timeout` for a group that a launcher is running, and a start timeout is no final failure. A program that has not reached the last step makes `run` exit with 8.
+The Trainer raises `FileNotFoundError`.
+
+**Cost.** A program that hangs at each start delays the end of the job by 10 minutes instead of one.
+
+**Test.** `test_group_whose_restart_outlasts_the_close_timeout_runs_to_its_end`, `test_job_ends_although_a_restarted_group_is_still_starting`, `test_only_a_group_with_the_best_checkpoint_returns`.
+
+**Not fixed.** These were analysed, but no code was tried.
+
+- A batch that fails in the last steps stays pending. A quarantine at the end would rest on one failure, and make later runs skip a batch that a faulty machine had failed. A verdict needs attempts in further steps.
+- A restart trains beyond a decision that only a lost variable held. The service sees the same calls as from a program that crashed in an evaluation between two `iter_steps` calls, so a refusal would end each such correct job.
+- A repeated command resumes a stage that `request_stop` had ended. A stop at a time limit looks the same, and must resume. Telling them apart needs a new declaration.
+- The machine of Accelerate's main process is lost after the last step. Its launcher is lost too, so only the scheduler sees the failure. If that launcher survives, it exits with 8.
