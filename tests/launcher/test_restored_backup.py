@@ -2,8 +2,13 @@
 
 import shutil
 import sys
+from contextlib import closing
 
-from epochfence.checkpoint.file import read_export
+from launcher.commands import create_program_command
+from msgspec.structs import replace
+
+from epochfence.checkpoint.file import read_export, write_rank_file
+from epochfence.state.shard import Shard
 
 SCRIPT = """
 import sys
@@ -33,3 +38,25 @@ def test_final_export_has_the_state_of_the_repeated_run(workspace):
     run_job("backup", 2, 10)
     assert read_weights("exports/final-step-2") == [11]
     assert read_weights("exports/abandoned-final-step-2-*") == [101]
+
+
+def test_exports_of_later_steps_lose_their_names_after_a_restore(workspace):
+    def start_job(data_directory, **program):
+        options = (f"--data-dir={data_directory}", "--export-dir=exports", "--export-interval=3600")
+        return workspace.start_command("run", *options, *create_program_command(**program))
+
+    assert start_job("data", steps=2).wait_for_exit() == 0
+    shutil.copytree(workspace.directory / "data", workspace.directory / "backup")
+    assert start_job("data", steps=3).wait_for_exit() == 0
+    # An export far beyond the steps that the restored job reaches during this test.
+    exports = workspace.directory / "exports"
+    state, info = read_export(exports / "final-step-3", 0)
+    (later := exports / f"final-step-{10**9}").mkdir()
+    with closing(Shard(state := {name: array.copy() for name, array in state.items()})) as shard:
+        write_rank_file(
+            later, 0, state, shard.compute_manifest().tensors, replace(info, step=10**9)
+        )
+    launcher = start_job("backup")
+    launcher.wait_for_matches(f"{later.name} had a step that job .* has abandoned")
+    assert not later.exists() and len(list(exports.glob(f"abandoned-{later.name}-*"))) == 1
+    assert (exports / "final-step-2").exists()

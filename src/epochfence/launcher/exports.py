@@ -4,6 +4,7 @@ import asyncio
 import logging
 from contextlib import suppress
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from epochfence.errors import RefusedError
 from epochfence.launcher.group import CHECK_SECONDS
@@ -11,6 +12,9 @@ from epochfence.launcher.service import supervise_exports
 from epochfence.launcher.settings import LauncherSettings
 from epochfence.launcher.watcher import REQUEST_TIMEOUT_SECONDS, StatusWatcher
 from epochfence.protocol.service_messages import ClaimExports, CommandResult
+
+if TYPE_CHECKING:
+    from epochfence.checkpoint.info import ExportInfo
 
 logger = logging.getLogger(__name__)
 CLAIMS_PER_LEASE = 3
@@ -40,10 +44,47 @@ async def wait_for_election(watcher: StatusWatcher, group: int) -> None:
         await asyncio.sleep(watcher.refresh_seconds)
 
 
+def _list_exports(directory: Path) -> "dict[Path, ExportInfo]":
+    if not any(directory.iterdir()):
+        return {}
+    from epochfence.checkpoint.abandoned import list_current_exports  # It imports numpy.
+
+    return list_current_exports(directory)
+
+
+async def rename_abandoned_exports(watcher: StatusWatcher, directory: Path) -> None:
+    """Rename the exports of later steps than the job saves, as after the restore of a backup."""
+    with suppress(OSError):  # The exporter reports it, or another launcher has renamed them.
+        if not (exports := await asyncio.to_thread(_list_exports, directory)):
+            return
+        from epochfence.checkpoint.abandoned import rename_later_exports
+
+        # Only a service that saves a step is known not to be superseded.
+        previous_step = None
+        while True:
+            if (status := watcher.status) and status.job_id and status.saved_step is not None:
+                if previous_step is not None and status.saved_step > previous_step:
+                    break
+                previous_step = status.saved_step
+            await asyncio.sleep(CHECK_SECONDS)
+        await asyncio.to_thread(rename_later_exports, exports, status.job_id, status.saved_step)
+
+
 async def export_while_elected(
     settings: LauncherSettings, watcher: StatusWatcher, group: int, directory: Path
 ) -> None:
-    """Run until cancelled. Two writers may overlap briefly, since each export is atomic."""
+    """Run until cancelled."""
+    renaming = asyncio.create_task(rename_abandoned_exports(watcher, directory))
+    try:
+        await _run_elected_exporter(settings, watcher, group, directory)
+    finally:
+        renaming.cancel()
+
+
+async def _run_elected_exporter(
+    settings: LauncherSettings, watcher: StatusWatcher, group: int, directory: Path
+) -> None:
+    """Two writers may overlap briefly, since each export is atomic."""
     while not watcher.saved_step:
         await asyncio.sleep(CHECK_SECONDS)
     while True:

@@ -150,6 +150,7 @@ class GroupVoter:
             Address("", 0),
             has_current_disk=files.is_current,
             has_copied_disk=files.is_copy,
+            has_copied_files=files.has_copied_files,
         )
         logger.info("group %d: its disk votes while the group is incomplete", self._group)
         membership, progress = files.load_records()

@@ -25,7 +25,7 @@ from epochfence.launcher.pool.selection import PoolSelection
 from epochfence.launcher.service import create_export_directory
 from epochfence.launcher.settings import LauncherSettings, PoolSettings
 from epochfence.launcher.standby import StandbySupervisor
-from epochfence.pool.agent import apply_assignment
+from epochfence.pool.agent import apply_assignment, is_assignment_stale
 from epochfence.pool.machine import COLD_START_SECONDS
 from epochfence.protocol.pool import AssignMachine, MachineRecord, MachineReport, PoolShape
 from epochfence.protocol.records import Address
@@ -226,6 +226,8 @@ class PoolLauncher(Launcher):
         self._left_members = self._disk.list_left_members(record.position)
 
     async def _execute_assignment(self, assignment: AssignMachine) -> None:
+        if is_assignment_stale(self._stored.record, assignment):
+            assignment = replace(assignment, retention=None, hosts=())
         record = apply_assignment(self._stored.record, assignment)
         self._credentials.learn_job_id(record.job_id)
         self._hosts = merge_hosts(self._hosts, assignment.hosts)
