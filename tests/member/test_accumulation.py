@@ -163,3 +163,35 @@ def test_audit_removes_a_group_before_its_wrong_gradient_is_saved(start_job):
     status = job.wait_for_more_steps(12)
     assert status.groups == (0, 2) and "group 1 failed the audit" in status.recent_epochs[-1].cause
     check_consecutive_batches(job, 6)
+
+
+@pytest.mark.parametrize("is_partial", [False, True])
+def test_gradients_after_the_last_batch_count_for_each_batch(replica, is_partial):
+    common = {"weighted": np.array([2.0]), "unweighted": np.array([3.0])}
+    for step in replica.iter_steps(1, accumulate=True):
+        for index in step.batch_indexes:
+            replica.accumulate_gradients({"value": np.ones(1)}, weight=(100, 0, 30)[index])
+        if is_partial:
+            replica.submit_partial_gradients(common)
+        replica.submit_gradients({} if is_partial else common)
+    update = {name: values.item() for name, values in replica.updates[1].items()}
+    assert update == {"weighted": pytest.approx(2), "unweighted": 3, "value": 1}
+
+
+def test_weight_after_the_last_batch_is_refused(replica):
+    for step in replica.iter_steps(1, accumulate=True):
+        for _ in step.batch_indexes:
+            replica.accumulate_gradients({"value": np.ones(1)}, weight=2)
+        with pytest.raises(ConfigurationError, match="every batch of this step has its gradient"):
+            replica.set_gradient_weight(5)
+        replica.submit_gradients()
+
+
+def test_batch_without_rows_may_have_indexes_of_any_dtype(replica):
+    for step in replica.iter_steps(1, accumulate=True):
+        for index in step.batch_indexes:
+            indexes = np.array([1] if index else [])
+            rows = SparseGradient(indexes, np.full(len(indexes), 3.0), (2,))
+            replica.accumulate_gradients({"rows": rows})
+        replica.submit_gradients()
+    assert replica.updates[1]["rows"].tolist() == [0, 2]

@@ -330,3 +330,31 @@ def test_on_saved_may_use_the_saved_state_and_request_a_drain(state):
     with pytest.raises(MemberReleased), replica:
         run_steps(replica, 1_000_000)
     assert indexes[:3] == [1, 2, 3] and indexes[-1] == state["weights"][0]
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_process_that_the_update_forks_reads_the_gradients(state):
+    def apply_update(state, gradients, step_index):
+        if (pid := os.fork()) == 0:
+            os._exit(int(gradients["gradient"].min()))
+        state["weights"] += os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+
+    with Replica(state, apply_update) as replica:
+        run_steps(replica, 3, {"gradient": np.full(1 << 18, 2, np.float32)})
+    assert state["weights"][0] == 6
+
+
+def test_stop_iteration_of_a_callback_does_not_end_the_loop(state):
+    """A learner's replay and a spare's `on_saved` run inside `run_until_step`."""
+    replica = Replica(state, add_gradient)
+    with pytest.raises(RuntimeError, match="raised StopIteration"), replica:
+        replica._executor.trainer.run_until_step = lambda **_: next(iter(()))
+        list(replica.iter_steps(3))
+
+
+def test_large_finite_metric_stays_finite(state):
+    saved_steps = []
+    with Replica(state, add_gradient, on_saved=saved_steps.append) as replica:
+        for _ in replica.iter_steps(1):
+            replica.submit_gradients(GRADIENTS, metrics={"perplexity": 1e90}, weight=1e12)
+    assert saved_steps[-1].metrics == {"perplexity": pytest.approx(1e90)}

@@ -43,6 +43,7 @@ def create_replica(create_job, tmp_path):
         ({"state": {1: np.zeros(1)}}, "state key 1"),
         ({"state": {"weights": [0.0]}}, "'weights' is a list"),
         ({"state": {"weights": np.zeros(1, object)}}, "'weights' has dtype object"),
+        ({"state": {"weights": np.ma.zeros(2)}}, "'weights' is a MaskedArray"),
         ({"state": {"weights": np.broadcast_to(0.0, 2)}}, "'weights' is read-only"),
     ],
     ids=lambda value: value if isinstance(value, str) else "",

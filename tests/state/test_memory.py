@@ -37,13 +37,13 @@ def test_helper_threads_stop_and_restart():
 
 
 def test_reserved_buffers_are_reused_and_count_those_in_use(monkeypatch):
-    mappings, map_memory = [], memory._map_memory
+    mappings, map_memory = [], memory.map_memory
 
     def record_mapping(byte_count):
         mappings.append(weakref.ref(mapping := map_memory(byte_count)))
         return mapping
 
-    monkeypatch.setattr(memory, "_map_memory", record_mapping)
+    monkeypatch.setattr(memory, "map_memory", record_mapping)
     pool, byte_count = memory.BufferPool(max_free_count=0), memory.MIN_MAPPED_BYTES
     buffers = [pool.acquire_buffer(byte_count)]
     pool.reserve_buffers(3, byte_count)

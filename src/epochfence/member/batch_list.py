@@ -1,11 +1,14 @@
 """Tracks which batches of a computation the program has been given, and sums their gradients."""
 
+from collections import Counter
+from collections.abc import Collection
 from typing import Any
 
 from epochfence.errors import ConfigurationError, ProgramRefusedError
 from epochfence.protocol.rank_messages import Compute
 from epochfence.state.batch_sum import BatchSum, BinnedSum, widen_gradients
 from epochfence.state.gradients import Gradients
+from epochfence.state.metrics import scale_gradients
 from epochfence.state.sparse import copy_gradient
 
 
@@ -22,18 +25,23 @@ class BatchList:
         """The batches whose gradients are missing, beginning with the one in progress."""
         self.yielded: tuple[int, ...] = ()
         """The batches of the Step that the program has and has not submitted."""
-        self.total_weight = 0.0
         self.is_empty = True
         """No summed batch has a gradient."""
         self._sum = BatchSum()
         self._summed: tuple[int, ...] = ()
+        self._weights: list[float] = []
+        """Those of `_summed`."""
         self._batch_names: frozenset[str] = frozenset()
         self._parts: dict[str, Any] = {}
         """Copies of the partial gradients of the batch in progress."""
 
     def _clear_sum(self) -> None:
         self._sum.clear_values()
-        self._summed, self.total_weight, self.is_empty = (), 0.0, True
+        self._summed, self._weights, self.is_empty = (), [], True
+
+    @property
+    def total_weight(self) -> float:
+        return sum(self._weights)
 
     def begin_computation(self, command: Compute) -> None:
         if command.is_reproducible and self._compression:
@@ -91,19 +99,32 @@ class BatchList:
         self._sum.add_gradients(widened)
         self._batch_names, self._parts = frozenset(widened), {}
         self._summed, self.remaining = (*self._summed, self.remaining[0]), self.remaining[1:]
-        self.total_weight += weight
+        self._weights.append(weight)
         self.is_empty &= is_empty or weight == 0
         return widened
 
-    def add_common_gradients(self, gradients: Gradients) -> None:
-        """Add tensors that stand for each batch of the Step."""
+    def add_common_gradients(self, gradients: Gradients, weighted: Collection[str] | None) -> None:
+        """Add tensors that stand for each batch of the Step, with that batch's weight.
+
+        The parts that were handed over after the last batch are such tensors too.
+        """
         widened = widen_gradients(gradients)
+        self._check_new_names(widened)
+        widened |= self._parts
         if repeated := self._batch_names.intersection(widened):
             raise ConfigurationError(
                 f"gradient {min(repeated)!r} was passed to both accumulate_gradients and "
                 "submit_gradients"
             )
+        self._sum.check_gradients(widened)
+        names = [name for name in widened if weighted is None or name in weighted]
+        scalable = {name: widened.pop(name) for name in names}
         self._sum.add_gradients(widened, len(self.yielded))
+        # A mean weight would make the bits of a reproducible sum depend on the lists.
+        for weight, count in Counter(self._weights[-len(self.yielded) :]).items():
+            scaled = scalable if weight == 1 else scale_gradients(scalable, weight, None)
+            self._sum.add_gradients(scaled, count)
+        self._parts = {}
 
     def end_step(self) -> None:
         self.yielded = ()

@@ -47,6 +47,7 @@ from epochfence.state.backend import HostBackend, State
 from epochfence.state.batch_sum import digest_gradients, widen_gradients
 from epochfence.state.gradients import Gradients, describe_gradients
 from epochfence.state.guard import create_read_only_error, create_update_write_error
+from epochfence.state.mappings import share_buffers_with_forks
 from epochfence.state.metrics import (
     Metrics,
     StepMetrics,
@@ -339,7 +340,8 @@ class Replica:
     ) -> object:
         gradients, self._applied_metrics = separate_metrics(gradients)
         try:
-            return self._apply_update(state, gradients, step_index)
+            with share_buffers_with_forks():
+                return self._apply_update(state, gradients, step_index)
         except ValueError as error:
             if _is_write_error(error):
                 raise create_update_write_error(error) from error
@@ -347,7 +349,8 @@ class Replica:
 
     def _call_compute_summand(self, gradients: Gradients) -> float:
         assert self._compute_summand is not None
-        return self._compute_summand(separate_metrics(dict(gradients))[0])
+        with share_buffers_with_forks():
+            return self._compute_summand(separate_metrics(dict(gradients))[0])
 
     @property
     def update_metrics(self) -> dict[str, float]:
@@ -421,7 +424,14 @@ class Replica:
         runtime.send_reply(SetFinalStep(final_step))
         # A step that an abandoned iterator yielded is yielded once more.
         self._is_iterator_new = True
-        return iter(lambda: self._get_next_step(final_step, accumulate), None)
+
+        def get_next_step() -> Step | None:
+            try:
+                return self._get_next_step(final_step, accumulate)
+            except StopIteration as error:  # It would look like the end of the loop.
+                raise RuntimeError("a callback of the Replica raised StopIteration") from error
+
+        return iter(get_next_step, None)
 
     def _check_previous_close(self, runtime: MemberRuntime, final_step: int) -> None:
         """Raise if a restart has lost the variables that made the program close this Replica.
@@ -513,6 +523,11 @@ class Replica:
     def set_gradient_weight(self, weight: SupportsFloat) -> None:
         """Give this step's gradient a weight in the mean, such as its token count."""
         self._get_unsubmitted_step()
+        if self._batches.is_accumulating and not self._batches.remaining:
+            raise ConfigurationError(
+                f"weight={weight} belongs to no batch, since every batch of this step has its "
+                "gradient; set it before accumulate_gradients"
+            )
         if (weight := validate_weight(weight)) != self._weight and self._has_parts:
             raise ConfigurationError(
                 f"weight={weight} must be set before the step's first partial gradient"
@@ -633,7 +648,8 @@ class Replica:
         else:
             if batches.is_accumulating:
                 self._check_complete_list(metrics, weight)
-                batches.add_common_gradients(gradients)
+                batches.add_common_gradients(gradients, self._weighted)
+                self._has_parts = False
             else:
                 self._add_batch(gradients, metrics, weight, is_empty)
             if batches.remaining:

@@ -110,7 +110,7 @@ class BatchSum:
         for name, gradient in gradients.items():
             is_first = name not in self._names
             if isinstance(gradient, SparseGradient):
-                copy = copy_gradient(gradient)
+                copy = copy_gradient(validate_sparse_gradient(name, gradient))
                 assert isinstance(copy, SparseGradient)
                 self._rows.setdefault(name, []).extend([copy] * multiplicity)
                 continue

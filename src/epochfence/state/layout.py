@@ -91,6 +91,8 @@ def _validate_tensor(name: object, array: object) -> None:
         raise ConfigurationError(f"state key {name!r} is a {type(name).__name__}, expected str")
     if not isinstance(array, np.ndarray):
         problem = f"is a {type(array).__name__}, expected numpy.ndarray"
+    elif type(array) is not np.ndarray and isinstance(array, np.ma.MaskedArray):
+        problem = "is a MaskedArray, whose mask would not be saved; declare the mask as a tensor"
     elif array.dtype.hasobject:
         problem = f"has dtype {array.dtype}, which holds references instead of bytes"
     elif (

@@ -1,6 +1,5 @@
 """Large buffers, and the threads that copy and hash them."""
 
-import ctypes
 import mmap
 import os
 import sys
@@ -18,6 +17,7 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from epochfence.state import _hashes
+from epochfence.state.mappings import map_memory
 
 Array = NDArray[Any]
 ItemT = TypeVar("ItemT")
@@ -27,20 +27,6 @@ MAX_THREAD_COUNT = 8
 MIN_BYTES_PER_THREAD = 4 << 20
 MIN_MAPPED_BYTES = 256 << 10
 SWITCH_INTERVAL_SECONDS = 100e-6
-MADV_HUGEPAGE = 14
-_MADV_WIPEONFORK = 18
-_libc = ctypes.CDLL(None)
-
-
-def _map_memory(byte_count: int) -> mmap.mmap:
-    mapping = mmap.mmap(-1, byte_count, flags=mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
-    if sys.platform == "linux":
-        # Without WIPEONFORK, forking a data loader worker makes every page copy-on-write.
-        # `mapping.madvise` would hold the GIL while it waits for other threads' page faults.
-        address = np.frombuffer(mapping, np.uint8).ctypes.data
-        for advice in (MADV_HUGEPAGE, _MADV_WIPEONFORK):
-            _libc.madvise(ctypes.c_void_p(address), ctypes.c_size_t(byte_count), advice)
-    return mapping
 
 
 def _round_capacity(byte_count: int) -> int:
@@ -52,7 +38,7 @@ def allocate_buffer(byte_count: int) -> Array:
     """Return zeroed bytes, on huge pages if `byte_count` is large."""
     if byte_count < MIN_MAPPED_BYTES:
         return np.zeros(byte_count, np.uint8)
-    return np.frombuffer(_map_memory(byte_count), np.uint8)
+    return np.frombuffer(map_memory(byte_count), np.uint8)
 
 
 def compute_checksum(data: memoryview | bytes) -> int:
@@ -87,7 +73,7 @@ class BufferPool:
         """The free mappings and those in use."""
 
     def _create_mapping(self, byte_count: int) -> mmap.mmap:
-        mapping = _map_memory(_round_capacity(byte_count))
+        mapping = map_memory(_round_capacity(byte_count))
         self._mappings.add(mapping)
         return mapping
 

@@ -26,7 +26,8 @@ ZERO_WEIGHT_FACTOR = 2.0**-80
 MAX_ZERO_WEIGHT_PRODUCT = 2.0**-56
 _UNIT = 2.0**-600
 """An exact factor, which keeps a metric from counting as the largest value of its gradient."""
-_MAX_FINITE_METRIC = 1e30
+_MAX_FINITE_METRIC = 1e100
+"""Times MAX_WEIGHT and `_UNIT`, it is still below every float32."""
 
 Metrics = Mapping[str, SupportsFloat | None]
 
