@@ -583,6 +583,8 @@ class ProgressRecord(Message, frozen=True, tag="ProgressMemory"):
     """The run that the group's program has ended. The next acknowledgement clears it."""
     epoch_end: EpochEnd | None = None
     """That of its release. It voids all groups' acknowledgements of that epoch's next step."""
+    released_step: int = NO_STEP
+    """The job's saved step at the group's release. The next acknowledgement clears it."""
 
 
 class HealProgress(Record, frozen=True):
