@@ -256,7 +256,7 @@ class LauncherStatus(Message, frozen=True, rename={
     "group_states": "g", "standbys": "b", "stopping_groups": "d",
     "has_run_ended": "o", "run_number": "r", "first_run_number": "i", "drained_groups": "c",
     "exporting_group": "x", "group_limit": "l", "waiting_group_limit": "w", "peers": "p",
-    "is_resuming": "u", "is_uploading": "up", "upload_error": "ue", "launcher_count": "lc",
+    "is_resuming": "u", "is_uploading": "up", "launcher_count": "lc",
     "sealed_url": "us", "last_step": "ls", "has_store": "hs",
     "earlier_group_counts": "h", "aggregator": "v",
 }):  # fmt: skip
@@ -288,8 +288,6 @@ class LauncherStatus(Message, frozen=True, rename={
     """The service is recovering, and its log has consumed batches."""
     is_uploading: bool = False
     """The leaving groups wait for the upload of the last saved step."""
-    upload_error: str = ""
-    """The last saved step is not uploaded for this reason."""
     sealed_url: str | None = None
     """The job has stopped on the last saved step, which this store has."""
     has_store: bool = False

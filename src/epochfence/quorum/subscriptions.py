@@ -108,7 +108,6 @@ class Subscriptions:
             self._load_groups(status)
         upload, job_key = status.upload, self._job_key
         self._is_uploading = upload is not None and upload.is_final
-        self._upload_error = upload.error if upload and upload.step != status.saved_step else ""
         self._head_url = upload.url if upload and upload.step == status.saved_step else None
         self._job_key = (
             *(self._is_uploading, status.last_step),
@@ -173,7 +172,6 @@ class Subscriptions:
             has_store=status.upload is not None,
             last_step=status.last_step,
             aggregator=self._find_aggregator(groups[0]) if groups else None,
-            upload_error=self._upload_error,
             is_resuming=status.stall_kind == "recovering" and status.batch_count > 0,
             launcher_count=launcher_count if is_lengthened else 0,
         )
