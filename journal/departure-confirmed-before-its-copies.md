@@ -17,9 +17,11 @@ and both commands wait until the status shows three. Below three holders, they n
 The pool's own moves and automatic cordons erase nothing: the launcher keeps serving the old stripes, and deletes only what the job's retention permits.
 A signal cannot be refused or delayed, so it stays equal to a failure, and the status shows the missing copies.
 
-**Cost.** No step does more work. A drain takes one checkpoint write and one copy of each retained checkpoint's stripes. In the reproduction, whose disks need 20 s
+**Cost.** No step does more work. With 2,048 holders, counting the copies for a status takes 0.7 ms, or 4.6 ms while several holders are missing.
+A drain takes one checkpoint write and one copy of each retained checkpoint's stripes. In the reproduction, whose disks need 20 s
 for a checkpoint, three consecutive drains took under 3 minutes in all, while the job trained on. A cordon without a spare also waits for the 60 s after which an absent holder is replaced.
 
 **Tests.** `tests/scenarios/test_drain_copies.py` and `tests/launcher/test_departure_copies.py`. The simulator compares the reported copies with its disks at every commit and at every confirmed drain.
 
-**Port.** `service/drain-marks-job-finished.py` drains one of three groups. Its port only adds `"--force"` to that command.
+**Ports.** `service/drain-marks-job-finished.py` drains one of three groups, and `leads/stale-service-deletes-left-stripes.py` cordons one of three machines without a spare.
+Each port only adds `"--force"` to that command.

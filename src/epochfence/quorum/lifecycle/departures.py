@@ -160,6 +160,14 @@ def _find_epoch_end(state: JobState, group: Group) -> EpochEnd | None:
     return EpochEnd(epoch.term, epoch.number, state.saved_step)
 
 
+def _is_copy_pending(state: JobState, group: Group) -> bool:
+    """A signal drains all groups by force, and a count for each would take quadratic time."""
+    if state.is_recovered and state.commit is None:
+        return False
+    promised_count = copies.get_promised_copy_count(state)
+    return group.departure.is_forced or copies.count_fewest_copies(state) < promised_count
+
+
 def release_group(state: JobState, group: Group) -> None:
     group.release_processes()
     commit = state.history.logged_commit
@@ -177,11 +185,9 @@ def release_group(state: JobState, group: Group) -> None:
     is_commanded = group.departure.drain_connections or group.departure.is_command_repeated
     if is_commanded or group.run.is_drained_by_signal:
         group.run.confirm_drain()
-    has_data = commit is not None or not state.is_recovered
-    is_copied = copies.count_fewest_copies(state) >= copies.get_promised_copy_count(state)
-    answer_drains(
-        state, group, CommandResult(True, text, is_copy_pending=has_data and not is_copied)
-    )
+    if group.departure.drain_connections:
+        is_pending = _is_copy_pending(state, group)
+        answer_drains(state, group, CommandResult(True, text, is_copy_pending=is_pending))
 
 
 def store_head(state: JobState) -> bool:
@@ -282,16 +288,21 @@ def _may_all_groups_close(state: JobState) -> bool:
     return bool(groups) and not is_active and state.run_end.is_running
 
 
-def _are_stripes_needed(state: JobState, group: Group) -> bool:
-    """Return whether the groups that remain have yet to replace the stripes of `group`."""
-    if not group.departure.awaits_copies or group.is_hung or not state.is_responsive(group):
-        return False
-    return (
-        state.commit is not None
+def _find_needed_sources(state: JobState, leaving: list[Group]) -> set[Group]:
+    """Return the drained groups whose stripes the remaining groups have yet to replace."""
+    groups = {
+        group
+        for group in leaving
+        if group.departure.awaits_copies and state.is_responsive(group) and not group.is_hung
+    }
+    is_copying = (
+        groups
+        and state.commit is not None
         and state.run_end.is_running
         and any(other.is_member or other.is_learner for other in state.configured_groups)
         and copies.count_fewest_copies(state) < copies.get_target_copy_count(state)
     )
+    return groups if is_copying else set()
 
 
 def advance_departures(state: JobState) -> None:
@@ -317,7 +328,8 @@ def advance_departures(state: JobState) -> None:
     is_stage_expected = not can_continue and any(
         _is_stage_expected(state, group) for group in state.configured_groups
     )
-    for group in (each for each in leaving if not _are_stripes_needed(state, each)):
+    sources = _find_needed_sources(state, leaving)
+    for group in (each for each in leaving if each not in sources):
         is_expected = (group.run.number or 0) >= expected_run
         is_awaited = is_serving or group.id in waiting or is_expected
         # Replicas of earlier stages would wait for each other.
