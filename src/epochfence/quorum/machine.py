@@ -36,7 +36,7 @@ from epochfence.quorum.state import Counter, Group, JobState
 from epochfence.quorum.state.group import Role
 from epochfence.quorum.state.voters import Voter
 from epochfence.quorum.steps import commit, quarantine, rejections, speeds
-from epochfence.quorum.steps.audit import handle_audit_report
+from epochfence.quorum.steps.audit import handle_audit_report, recover_audit_failures
 from epochfence.quorum.store import coordinator as store
 from epochfence.quorum.store import exports, resuming, seal
 from epochfence.quorum.store.stripes import handle_uploaded_stripe
@@ -170,6 +170,7 @@ class QuorumMachine:
         state.start_advance(max(tick_seconds, min(steady_seconds, MAX_STEADY_TICK_SECONDS)))
         if not state.is_recovered and recovery.try_recover(state):
             store.finish_recovery(state)
+            recover_audit_failures(state)
             detector.start_grace_period(state, is_takeover=state.recovery.is_automatic)
             if state.commit:
                 state.run_end.recover_run(state.commit)

@@ -32,7 +32,9 @@ def create_job_view(state: JobState, standby_address: Address | None) -> JobView
             group.session.hello.launcher_id,
             group.is_member,
             state.stragglers.count_samples(group.id, group.session.hello.process_id),
-            failure[1:] if (failure := find_audit_failure(state, group)) else None,
+            (failure.ranks, failure.reason)
+            if (failure := find_audit_failure(state, group))
+            else None,
         )
         for group in state.groups
         if group.session.hello and state.is_responsive(group)

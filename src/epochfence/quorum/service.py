@@ -34,6 +34,7 @@ from epochfence.quorum.pool_view import create_job_view
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.quorum.state import JobState
 from epochfence.quorum.status import create_status
+from epochfence.quorum.steps.audit import lift_audit_failures
 
 REVIEW_SECONDS = 0.1
 STANDBY_STATUS_SECONDS_PER_GROUP = 2e-3
@@ -208,6 +209,10 @@ class ServiceMachine:
         if self.state is None and self._peers.has_working_peer:
             self._send_reply(connection, self.create_info())
         elif isinstance(message, CordonMachine):
+            audited = (m for m in self.list_machines() if m.cordon_kind == "audit")
+            is_audited = any(message.name in (m.machine_id, m.host, m.hostname) for m in audited)
+            if self.state and is_audited and not message.is_cordoned:
+                lift_audit_failures(self.state)
             pool.handle_command(connection, message, self._create_view(), now)
         elif pool.is_connected(connection):
             pool.handle_report(connection, message, now)

@@ -44,6 +44,7 @@ from epochfence.quorum.replication.checkpoints import get_head_holders, lacks_ba
 from epochfence.quorum.state import Group, JobState, format_groups
 from epochfence.quorum.state.group import Role
 from epochfence.quorum.state.heal import RECONNECT_SECONDS
+from epochfence.quorum.steps.audit import find_audit_failure
 from epochfence.quorum.steps.quarantine import describe_blocking_batch
 from epochfence.quorum.steps.speeds import describe_stragglers
 from epochfence.quorum.store.coordinator import create_upload_status
@@ -133,6 +134,8 @@ def _describe_shortage(state: JobState, healthy: set[int], reconnecting: set[int
     learners = [g for g in state.configured_groups if g.is_learner and g.id not in healthy]
     learners = [group for group in learners if state.is_responsive(group) and not group.is_hung]
     learners = [group for group in learners if group.id not in reconnecting]
+    faulty = {group.id for group in learners if find_audit_failure(state, group)}
+    learners = [group for group in learners if group.id not in faulty]
     absent = set(range(state.settings.group_count)) - healthy - {group.id for group in learners}
     suffix = f"; waiting for {format_groups(absent)}" if absent else ""
     if text := _describe_missing_data(state, learners):
@@ -150,6 +153,8 @@ def _describe_shortage(state: JobState, healthy: set[int], reconnecting: set[int
     job = state.epoch.job if state.epoch and state.recovery.is_forced else None
     if job and job.resize_epoch and (size := find_forced_size(state, job, is_recovered=True)):
         suffix += f", or for a second {FORCE_COMMAND}, which sets min_replicas={size.min_replicas}"
+    if faulty:
+        suffix += f"; {format_groups(faulty)} failed an audit; repair and restart those machines"
     if learners:
         suffix += f"; {format_groups(group.id for group in learners)} healing or starting"
     subject = "group is" if len(healthy) == 1 else "groups are"

@@ -29,7 +29,7 @@ from epochfence.quorum.state.epoch_change import Proposal
 from epochfence.quorum.state.group import Role
 from epochfence.quorum.state.operation import OperationPhase
 from epochfence.quorum.steps import quarantine
-from epochfence.quorum.steps.audit import find_audit_failure
+from epochfence.quorum.steps.audit import find_audit_failure, list_next_audit_failures
 from epochfence.quorum.steps.warmup import find_gradient_layouts, must_warm_up
 from epochfence.quorum.store import witness
 
@@ -184,6 +184,7 @@ def _create_record(state: JobState, groups: list[Group], resize: Resize | None) 
         inherited_slices=adoption.plan_inherited_slices(state, group_ids, schedule),
         failure_domains=record_domains(groups),
         data_count=select_data_count(state, holders),
+        audit_failures=list_next_audit_failures(state, group_ids),
     )
 
 
@@ -302,6 +303,7 @@ def _start_epoch(state: JobState, record: EpochRecord) -> None:
     state.count_events(Counter.EPOCHS)
     for group in admitted:
         group.enter_epoch(state.now)
+        state.suspicion.remove_audit_failure(group.id)
         if is_heal:
             state.add_incident("heal", f"joined epoch {record.number} with the saved state", group)
 

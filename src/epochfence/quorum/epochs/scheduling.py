@@ -26,6 +26,7 @@ from epochfence.protocol.stream_affinity import find_stream_count
 from epochfence.quorum.state import JobState
 from epochfence.quorum.state.group import SPEED_SAMPLE_COUNT, Role
 from epochfence.quorum.steps import quarantine
+from epochfence.quorum.steps.audit import plan_admission_audits
 
 MIN_REBALANCE_GAIN = 0.1
 """New shares cost an epoch change, and must shorten the longest computation by this fraction."""
@@ -133,7 +134,9 @@ def plan_next_schedule(
     elastic = (group_ids, admitted, (job or state.settings).min_replicas)
     if state.settings.batch_counts:
         schedule = _plan_fixed_batch(state, blamed, open_step, group_ids, admitted)
-        schedule = replace(schedule, audit_interval=state.settings.audit_interval)
+        if interval := state.settings.audit_interval:
+            audits = plan_admission_audits(previous, schedule, group_ids, admitted)
+            schedule = replace(schedule, audit_interval=interval, admission_audits=audits)
     elif previous.batch_lists:  # The operator has ended the fixed global batch.
         released = release_batches(blamed, open_step)
         schedule = _plan_elastic_batch(

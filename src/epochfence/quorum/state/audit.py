@@ -1,16 +1,6 @@
-"""The digests of one audited attempt, and the groups that have failed an audit."""
-
-from typing import NamedTuple
+"""The digests of one audited attempt."""
 
 from epochfence.protocol.service_messages import AuditReport
-
-
-class AuditFailure(NamedTuple):
-    identity: tuple[object, ...]
-    """The group stays out while it has this launcher and these hosts."""
-    ranks: tuple[int, ...]
-    """Their digests have differed."""
-    reason: str
 
 
 class AuditRound:

@@ -5,7 +5,7 @@ import statistics
 from collections import deque
 from collections.abc import Iterable, Mapping
 
-from epochfence.quorum.state.audit import AuditFailure
+from epochfence.protocol.records import AuditFailure
 from epochfence.quorum.state.links import LinkEvidence
 
 MAX_TIMEOUT_FACTOR = 8.0
@@ -106,6 +106,9 @@ class Suspicion:
 
     def record_audit_failure(self, group: int, failure: AuditFailure) -> None:
         self.audit_failures[group] = failure
+
+    def remove_audit_failure(self, group: int) -> None:
+        self.audit_failures.pop(group, None)
 
     def record_list_length(self, length: int) -> None:
         self.saved_list_length = length

@@ -5,27 +5,74 @@ No contributor starts its all-reduce before the verdict, so no recovery can save
 """
 
 from bisect import bisect_left
+from collections.abc import Collection
 
+import xxhash
+
+from epochfence.protocol.records import NO_STEP, AuditFailure, Schedule
 from epochfence.protocol.schedule import list_contributors
 from epochfence.protocol.service_messages import AuditDirective, AuditReport
 from epochfence.quorum.epochs.removal import remove_member
 from epochfence.quorum.state import Group, JobState, format_groups
-from epochfence.quorum.state.audit import AuditFailure
 
 MAX_SILENT_REPEATS = 1
 """One repetition ends a transient error. After that, the status shows a stall."""
 
 
-def _get_identity(group: Group) -> tuple[object, ...]:
+def _get_identity(group: Group) -> str:
     hello = group.session.hello
     hosts = (address.host for address in group.session.addresses or ())
-    return (hello and (hello.launcher_id or hello.process_id), *hosts)
+    identity = (hello and (hello.launcher_id or hello.process_id), *hosts)
+    return xxhash.xxh3_128_hexdigest(repr(identity).encode())
 
 
 def find_audit_failure(state: JobState, group: Group) -> AuditFailure | None:
     """Return why `group` must stay out of the job."""
     failure = state.suspicion.audit_failures.get(group.id)
     return failure if failure and failure.identity == _get_identity(group) else None
+
+
+def recover_audit_failures(state: JobState) -> None:
+    """Adopt the verdicts of the recovered epoch."""
+    failures = state.epoch.audit_failures if state.epoch else {}
+    for group in state.groups:
+        if failure := failures.get(group.id):
+            state.suspicion.record_audit_failure(group.id, failure)
+            group.record_cause(failure.reason)
+
+
+def list_next_audit_failures(
+    state: JobState, group_ids: Collection[int]
+) -> dict[int, AuditFailure]:
+    """Return the verdicts for the record of an epoch of `group_ids`."""
+    failures = state.suspicion.audit_failures
+    return {group: failure for group, failure in failures.items() if group not in group_ids}
+
+
+def lift_audit_failures(state: JobState) -> None:
+    """Let an uncordoned machine return. A verdict stays while its processes are connected."""
+    for group in state.groups:
+        if not (group.has_reported and find_audit_failure(state, group)):
+            state.suspicion.remove_audit_failure(group.id)
+
+
+def plan_admission_audits(
+    previous: Schedule, schedule: Schedule, group_ids: Collection[int], admitted: Collection[int]
+) -> dict[int, int]:
+    """Return the step of `schedule` that first compares a gradient of each unaudited group.
+
+    An admitted group may run on a faulty machine whose verdict no longer applies, or was lost.
+    """
+    first_step, audits = schedule.first_step, previous.admission_audits
+    pending = {group for group, step in audits.items() if step == NO_STEP or step >= first_step}
+    audits = dict.fromkeys(sorted(pending.union(admitted).intersection(group_ids)), NO_STEP)
+    # After the explicit rows, the contributors change only with the global batch.
+    regular_step = first_step + len(schedule.batch_lists)
+    ramp_steps = (step for step, _ in schedule.batch_counts if step > regular_step)
+    for step in reversed([*range(first_step, regular_step + 1), *ramp_steps]):
+        if len(contributors := list_contributors(schedule, step)) > 1:
+            audits.update((group, step) for group in contributors if group in audits)
+    return audits
 
 
 def _remove_loser(state: JobState, digests: dict[int, tuple[str, ...]], batch_index: int) -> None:
