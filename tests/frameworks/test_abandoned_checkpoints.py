@@ -72,7 +72,7 @@ def test_files_that_the_user_has_added_or_replaced_remain(tmp_path, method):
 def downgrade_records(directory):
     for path in directory.rglob("*.record"):
         record = json.loads(path.read_text())["record"]
-        del record["files"]
+        del record["files"], record["write_index"]
         path.write_text(json.dumps({"version": 3, "record": record}))
 
 

@@ -249,3 +249,31 @@ def test_descriptor_count_does_not_grow_with_the_directories(tmp_path):
     assert is_job_training(tmp_path / "0", "a")
     directories.release_locks()
     assert not list(tmp_path.rglob("*.job"))
+
+
+def write_version(writer, path, version):
+    writer.write_path(path, lambda name: Path(name).write_text(version))
+    return path.read_text()
+
+
+def test_second_write_of_a_step_survives_the_first_writer(tmp_path):
+    path = tmp_path / "best"
+    first, second, third = (OutputWriter("a", 5, group, True) for group in range(3))
+    assert write_version(first, path, "raw") == write_version(second, path, "copy") == "raw"
+    assert write_version(second, path, "averaged") == "averaged"
+    # Neither a slow group nor the restarted writer returns to the step's first version.
+    for writer in (third, OutputWriter("a", 5, 1, True)):
+        assert write_version(writer, path, "raw") == "averaged"
+
+
+def test_paused_writer_does_not_replace_a_later_write_of_its_step(tmp_path, monkeypatch):
+    monkeypatch.setattr(work_directory, "LOCK_TIMEOUT_SECONDS", 0.1)
+    path, other = tmp_path / "best", OutputWriter("a", 5, 1, True)
+
+    def write_with_pause(name):
+        for version in ("raw", "averaged"):
+            write_version(other, path, version)
+        Path(name).write_text("raw")
+
+    OutputWriter("a", 5, 0, True).write_path(path, write_with_pause)
+    assert path.read_text() == "averaged"

@@ -9,6 +9,7 @@ import logging
 import os
 import shutil
 import time
+from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
@@ -92,6 +93,8 @@ class OutputWriter:
     """That of this group's epoch, which may have saved no step yet. None if it has entered none."""
     add_directory: Callable[[Path, str], object] = lambda *_: None
     """Receives the directory of each write, and the job's lineage id."""
+    write_counts: Counter[tuple[int, Path]] = field(default_factory=Counter)
+    """This group's writes by step index and path. A repeated epilogue counts them from 0 again."""
 
     @property
     def position(self) -> WriteRecord:
@@ -197,16 +200,13 @@ class OutputWriter:
     def _write_entries(
         self, path: Path, write: Callable[[str], object], details: Mapping[str, Any] | None
     ) -> None:
+        write_index = self.write_counts[self.step_index, path]
+        self.write_counts[self.step_index, path] += 1
         with lock_path(path):
             self.add_directory(path.parent, self.position.lineage_id)
             self._publish_writes(path)
             if record := read_record(path):
                 self._check_owner(path, record)
-            is_duplicate = (
-                record is not None
-                and record.group != self.group
-                and replace(record, group=self.group, details={}) == self.position
-            )
             if self.is_superseded(path):
                 logger.warning(
                     "not writing %s at step %d, since a later step has written or removed it",
@@ -214,8 +214,14 @@ class OutputWriter:
                     self.step_index,
                 )
                 return
-            if is_duplicate and self.is_training and path.exists():
-                return
+            if record and record.is_same_step(self.position) and record.write_index >= write_index:
+                is_duplicate = record.group != self.group and path.exists()
+                is_outdated = record.write_index > write_index and any(
+                    (path.parent / name).exists() for name in record.files or ()
+                )
+                if self.is_training and (is_duplicate or is_outdated):
+                    return
+                write_index = record.write_index
             # An existing directory may be on another file system than its parent.
             parent = path if path.is_dir() else path.parent
             with create_temporary_directory(parent, self.group) as temporary:
@@ -225,7 +231,8 @@ class OutputWriter:
                 if not prepare_switch(temporary, parent, path.parent):
                     self._check_sequential_move(path, record, files)
                 self._retain_replaced_files(path, parent, files)
-                stage_write(temporary, parent, path, replace(self.position, details=details or {}))
+                written = replace(self.position, details=details or {}, write_index=write_index)
+                stage_write(temporary, parent, path, written)
             self._publish_writes(path)
         if record and record.step_index >= 0:
             self._delete_expired_outputs(parent)
@@ -253,6 +260,8 @@ class OutputWriter:
         def is_outdated(staged: WriteRecord) -> bool:
             if (record := read_record(path)) is None:
                 return False
+            if record.is_same_step(staged):
+                return record.write_index > staged.write_index
             return record.is_newer_than(staged) and not self._is_abandoned(path, record)
 
         publish_writes(path, is_outdated)

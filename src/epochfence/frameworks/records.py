@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Mapping
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 from typing import Any
 from uuid import uuid4
@@ -12,8 +12,9 @@ import xxhash
 from epochfence.protocol.records import get_lineage_id
 from epochfence.storage.files import sync_data, sync_directory
 
-RECORD_VERSION = 4
-"""Version 1 is the text `JOB STEP GROUP`. Version 2 has no `terms`, and version 3 no `files`."""
+RECORD_VERSION = 5
+"""Version 1 is the text `JOB STEP GROUP`. Version 3 has added `terms`, version 4 `files`, and
+version 5 `write_index`."""
 NO_JOB_ID = "none"
 """Of a write that precedes the creation of its job."""
 
@@ -47,6 +48,8 @@ class WriteRecord:
     continues in a term that the abandoned history does not have."""
     files: Mapping[str, str] | None = field(default=None, compare=False)
     """The digest of each written file, by its path relative to the output's parent directory."""
+    write_index: int = field(default=0, compare=False)
+    """The number of earlier writes of the output in this step."""
 
     @property
     def lineage_id(self) -> str:
@@ -59,6 +62,10 @@ class WriteRecord:
 
     def is_newer_than(self, other: "WriteRecord") -> bool:
         return self.lineage_id == other.lineage_id and self.sort_key > other.sort_key
+
+    def is_same_step(self, other: "WriteRecord") -> bool:
+        """Return whether both are writes, or both removals, of one step of one history."""
+        return replace(self, group=other.group, details=other.details) == other
 
     def find_term(self, step_index: int) -> str | None:
         return find_term(self.terms, step_index)

@@ -1,11 +1,31 @@
 """A copy of what a program may change inside a step."""
 
 import copy
+import random
 from collections.abc import Sequence
 from typing import Any
 
+import numpy as np
 from torch import Tensor, nn
 from torch.optim import Optimizer
+
+from epochfence.torch.device.generators import (
+    get_torch_generator_states,
+    set_torch_generator_states,
+)
+
+
+class GeneratorSnapshot:
+    """Covers the default random generators of torch, Python and NumPy."""
+
+    def __init__(self) -> None:
+        self._torch_states = get_torch_generator_states()
+        self._python_state, self._numpy_state = random.getstate(), np.random.get_state()
+
+    def restore_state(self) -> None:
+        set_torch_generator_states(self._torch_states)
+        random.setstate(self._python_state)
+        np.random.set_state(self._numpy_state)
 
 
 class StateSnapshot:

@@ -85,7 +85,9 @@ def _revoke_write(write: StagedWrite) -> None:
 def publish_writes(path: Path, is_outdated: Callable[[WriteRecord], bool]) -> None:
     """Revoke the staged writes of `path` except the newest, and then complete that one."""
     writes = [w for each in (path.parent, path) for w in list_staged_writes(each) if w.path == path]
-    writes.sort(key=lambda write: (write.record.sort_key, write.directory.name))
+    writes.sort(
+        key=lambda write: (write.record.sort_key, write.record.write_index, write.directory.name)
+    )
     for write in writes:
         try:
             if write is writes[-1] and not is_outdated(write.record):

@@ -25,6 +25,7 @@ from epochfence.frameworks.loop import (
 )
 from epochfence.frameworks.options import JobOptions, pop_flag
 from epochfence.frameworks.output import OutputWriter, read_record
+from epochfence.frameworks.snapshots import GeneratorSnapshot
 from epochfence.frameworks.start_hooks import guard_start_hooks, suspend_hook_guard
 from epochfence.frameworks.work_directory import WORK_DIRECTORY_NAME, lock_path
 from epochfence.member.replica import MAX_STEP
@@ -120,6 +121,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         """The base class calls this hook before the Replica exists."""
         del self.callback_handler.on_epoch_begin
         self._previous_buffers = {buffer: buffer.detach() for buffer in self.model.buffers()}
+        self._initial_generators = GeneratorSnapshot()
         with self._guard_hooks("on_epoch_begin"):
             return self.callback_handler.on_epoch_begin(*arguments, **keywords)
 
@@ -173,7 +175,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
                 loop.check_resumption(f"resume_from_checkpoint={self._resumed_checkpoint!r}")
                 logger.warning("the job's state replaces resume_from_checkpoint")
             first_index = loop.completed_index
-            loop.begin_epoch(0)
+            self._begin_dataset_epoch(loop, 0)
             while True:
                 with suppress(StepUndoneError):
                     self._run_steps(loop, model)
@@ -242,12 +244,26 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         if self._loop and self._loop.is_undone:
             self._loop.wait_until_saved()
 
+    def _call_start_callbacks(self, loop: FrameworkLoop, event: str, step_index: int) -> None:
+        """Each call that follows step `step_index` draws the same random numbers."""
+        if event == "on_step_begin":
+            loop.seed_step_start(step_index)
+        elif step_index:
+            loop.seed_epoch_start(step_index // self._epoch_step_count)
+        else:
+            self._initial_generators.restore_state()
+        self._call_callbacks(event)
+
+    def _begin_dataset_epoch(self, loop: FrameworkLoop, epoch: int) -> None:
+        loop.seed_epoch_start(epoch)  # For the dataset's `set_epoch`.
+        loop.begin_epoch(epoch)
+
     def _repeat_callbacks(self, loop: FrameworkLoop, event: str, step_index: int) -> None:
         """Repeat the call that followed step `step_index`, without logs, writes or changes."""
         self._load_progress(loop)
         self._set_counters(step_index)
         with self._replace_attribute("_is_dry_run", True), loop.undo_changes():
-            self._call_callbacks(event)
+            self._call_start_callbacks(loop, event, step_index)
         self.control.should_training_stop = self.control.should_epoch_stop = False
 
     def _run_steps(self, loop: FrameworkLoop, model: Any) -> None:
@@ -266,7 +282,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         if not loop.is_warmup and epoch != self._started_epoch:
             self._started_epoch = epoch
             self._repeat_callbacks(loop, "on_epoch_begin", epoch * self._epoch_step_count)
-            loop.begin_epoch(epoch)
+            self._begin_dataset_epoch(loop, epoch)
         if loop.has_epilogue:
             self._repeat_callbacks(loop, "on_step_begin", loop.completed_index - 1)
             loop.expose_zero_gradients()
@@ -299,8 +315,8 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         epoch, offset = divmod(loop.completed_index, self._epoch_step_count)
         if epoch and not offset and not loop.is_warmup:
             self._started_epoch = epoch
-            self._call_callbacks("on_epoch_begin")
-            loop.begin_epoch(epoch)
+            self._call_start_callbacks(loop, "on_epoch_begin", loop.completed_index)
+            self._begin_dataset_epoch(loop, epoch)
         while True:
             with suppress(StepRestartError):
                 self._compute_batch(loop, model)
@@ -322,8 +338,8 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         self.current_gradient_accumulation_steps = len(batches)
         token_count, loss, operation_count = state.num_input_tokens_seen, 0.0, 0.0
         if not loop.is_restarted:
-            loop.seed_step_start()
-            call_callbacks("on_step_begin")
+            if not loop.is_warmup:
+                self._call_start_callbacks(loop, "on_step_begin", loop.completed_index)
             loop.values["progress"] = self._get_progress()
             loop.record_step_start()
             loop.seed_batch()
