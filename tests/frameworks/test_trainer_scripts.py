@@ -171,7 +171,8 @@ def move_to_another_machine(script, moved_groups):
 
 def test_only_a_group_with_the_best_checkpoint_returns(tmp_path):
     job = ScriptJob(tmp_path, move_to_another_machine, 2)
-    assert job.run_groups(kill_steps=(18,), moved_groups=[0]) == [15]
+    message, weight = job.run_groups(kill_steps=(18,), moved_groups=[0])
+    assert "only other groups return" in message and weight == 15
 
 
 def test_best_checkpoint_that_no_group_has_is_an_error(tmp_path):

@@ -15,7 +15,7 @@ from torch.utils.data import DataLoader
 from transformers.trainer_callback import ExportableState, TrainerControl
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, has_length
 
-from epochfence.errors import ConfigurationError, MemberReleased
+from epochfence.errors import ConfigurationError
 from epochfence.frameworks.devices import assign_member_device
 from epochfence.frameworks.loop import (
     FrameworkLoop,
@@ -553,8 +553,10 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         run_number = round(loop.compute_sum("run_number") / loop.count_contributors())
         is_count_current = run_number == self._options.run_number and not self._had_best_checkpoint
         if is_count_current and loop.compute_sum("best_copies") > 0:
-            logger.warning("%s; exiting, since only the groups that have it can load it", cause)
-            raise MemberReleased(cause)
+            raise FileNotFoundError(
+                f"{cause}, so only other groups return from train(); to run the code after it "
+                "here too, copy that checkpoint or share output_dir, and rerun the job"
+            )
         raise FileNotFoundError(
             f"{cause}, and no other group has reported it in this run; restore it and rerun the "
             "job, or rerun with load_best_model_at_end=False for the last step's weights"
