@@ -172,6 +172,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A Lightning callback kept abandoned counts after a rollback](lightning-callback-kept-later-keys.md)
 - [A prepared ChainedScheduler crashed](accelerate-chained-scheduler.md)
 - [A removed Accelerate group was still the main process](accelerate-removed-main-process.md)
+- [A repeated epoch hook drew other random numbers](repeated-epoch-hook-drew-other-numbers.md)
 - [A resized framework job could not resume without the service's log](framework-world-size-after-resize.md)
 - [A restarted group's preparation stopped the training groups](framework-preparation-blocks-training.md)
 - [A second backward() for one batch crashed](framework-second-backward.md)
@@ -181,6 +182,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A signal or an exception counted as the end of training](framework-failure-finishes-job.md)
 - [A spare failed a job that ended by break](accelerate-spare-failed-finished-job.md)
 - [A step hook that read the framework's step could not be replayed](framework-counters-in-replay.md)
+- [A step's second write of a path was lost with the first writer](second-write-of-a-step-was-lost.md)
 - [A stop that waited for min_epochs ended every later run](lightning-deferred-stop-was-permanent.md)
 - [A thread that logged ended the job](framework-logging-thread.md)
 - [A Trainer callback that unfroze a parameter got advice that it could not follow](trainer-callback-unfroze-parameter.md)
@@ -210,6 +212,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Outputs in many directories leaked disk space and descriptors](framework-output-leaks.md)
 - [Printing process_index before gather() is refused](accelerate-process-index-read.md)
 - [Repeated hooks changed the saved state twice, or not at all](framework-repeated-hooks.md)
+- [Repeating a finished job withdrew its valid checkpoints](repeated-job-withdrew-checkpoints.md)
 - [Rotation bypassed a CheckpointIO plugin](lightning-rotation-bypassed-plugin.md)
 - [strategy.connect raised before fit](lightning-connect-without-trainer.md)
 - [sys.exit(0) inside an Accelerate loop does not end the run](accelerate-exit-in-loop.md)
