@@ -195,3 +195,46 @@ def test_batch_without_rows_may_have_indexes_of_any_dtype(replica):
             replica.accumulate_gradients({"rows": rows})
         replica.submit_gradients()
     assert replica.updates[1]["rows"].tolist() == [0, 2]
+
+
+class BiasTrainer(Trainer):
+    """Group 1 computes a wrong `bias`, which is unweighted or stands for a whole list."""
+
+    accumulate = False
+
+    def create_replica(self):
+        return super().create_replica(weighted=["gradient"])
+
+    def apply_update(self, state, gradients, step_index):
+        self.record_event("update", index=step_index, bias=float(gradients["bias"][0]))
+        super().apply_update(state, gradients, step_index)
+
+    def train(self):
+        for step in self.replica.iter_steps(self.final_step, accumulate=self.accumulate):
+            error = 300 * (self.group == 1 and self.has_flag("miscompute") and step.index % 5 == 0)
+            arrays = {"bias": np.array([np.mean(step.batch_indexes) + error])}
+            for index in step.batch_indexes:
+                gradients = {"gradient": compute_gradient(self.state["weights"], index)}
+                if self.accumulate:
+                    self.replica.accumulate_gradients(gradients)
+                else:
+                    arrays |= gradients
+            time.sleep(self.compute_seconds)
+            self.replica.submit_gradients(arrays)
+
+
+class ListBiasTrainer(BiasTrainer):
+    accumulate = True
+
+
+@pytest.mark.parametrize("trainer", [BiasTrainer, ListBiasTrainer])
+def test_audit_compares_unweighted_and_common_gradients(start_job, trainer):
+    options = {"batches_per_step": 9, "audit_interval": 5, "heartbeat_timeout": 30}
+    job = start_job(trainer, service_options=options)
+    assert job.wait_for_more_steps(11).groups == (0, 1, 2)
+    job.record_fault("fault", "miscompute", job.get_members(1)[0])
+    job.set_flag("miscompute", job.get_members(1)[0])
+    status = job.wait_for_more_steps(11)
+    assert status.groups == (0, 2) and "group 1 failed the audit" in status.recent_epochs[-1].cause
+    for update in job.get_events("update"):
+        assert update.bias == pytest.approx(9 * update.index - 5)

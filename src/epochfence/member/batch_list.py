@@ -25,6 +25,8 @@ class BatchList:
         """The batches whose gradients are missing, beginning with the one in progress."""
         self.yielded: tuple[int, ...] = ()
         """The batches of the Step that the program has and has not submitted."""
+        self._deferred_count = 0
+        """This many batches at the end of `remaining` belong to a later Step."""
         self.is_empty = True
         """No summed batch has a gradient."""
         self._sum = BatchSum()
@@ -63,13 +65,20 @@ class BatchList:
         self.remaining = (*self._summed, *self.remaining)
         self._clear_sum()
 
-    def begin_step(self, *, accumulate: bool) -> tuple[int, ...]:
-        """Return the batches of the next Step."""
+    @property
+    def missing(self) -> tuple[int, ...]:
+        """These batches of the current Step have no gradient yet."""
+        return self.remaining[: len(self.remaining) - self._deferred_count]
+
+    def begin_step(self, *, accumulate: bool, single_batch: int | None = None) -> tuple[int, ...]:
+        """Return the batches of the next Step. The batch `single_batch` is a Step of its own."""
         if self.yielded and self.is_accumulating:
             self.restart_list()  # The ranks may have left that Step at different batches.
         self.is_accumulating, self._parts = accumulate, {}
         self.is_summed |= accumulate
-        self.yielded = self.remaining if accumulate else self.remaining[:1]
+        is_whole_list = accumulate and self.remaining[0] != single_batch
+        self.yielded = self.remaining if is_whole_list else self.remaining[:1]
+        self._deferred_count = len(self.remaining) - len(self.yielded)
         return self.yielded
 
     def add_parts(self, gradients: Gradients) -> None:
@@ -103,10 +112,12 @@ class BatchList:
         self.is_empty &= is_empty or weight == 0
         return widened
 
-    def add_common_gradients(self, gradients: Gradients, weighted: Collection[str] | None) -> None:
+    def add_common_gradients(
+        self, gradients: Gradients, weighted: Collection[str] | None
+    ) -> dict[str, Any]:
         """Add tensors that stand for each batch of the Step, with that batch's weight.
 
-        The parts that were handed over after the last batch are such tensors too.
+        The parts that were handed over after the last batch are such tensors too. Returns all.
         """
         widened = widen_gradients(gradients)
         self._check_new_names(widened)
@@ -125,6 +136,7 @@ class BatchList:
             scaled = scalable if weight == 1 else scale_gradients(scalable, weight, None)
             self._sum.add_gradients(scaled, count)
         self._parts = {}
+        return widened | scalable
 
     def end_step(self) -> None:
         self.yielded = ()

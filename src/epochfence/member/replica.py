@@ -153,6 +153,7 @@ class Replica:
         self._weighted = None if weighted is None else frozenset(weighted)
         self._weighted_marker = pack_weighted_names(self._weighted)
         self._has_unweighted_gradients = weighted is not None
+        self._batch_digest = ""
         self._weight: float | None = None
         self._metric_names: dict[str, None] | None = None
         """None until this process submits a metric or a weight."""
@@ -483,7 +484,18 @@ class Replica:
                 self._has_trained |= not command.is_warmup
                 self._computed_step = self._computed_step if command.is_warmup else command.step
         self._weight, self._has_parts = None, False
-        return self._create_step(self._unsubmitted, self._batches.begin_step(accumulate=accumulate))
+        single_batch = self._get_isolated_batch(self._unsubmitted)
+        batches = self._batches.begin_step(accumulate=accumulate, single_batch=single_batch)
+        return self._create_step(self._unsubmitted, batches)
+
+    @property
+    def _audited_names(self) -> frozenset[str] | None:
+        """An adapter's unweighted arrays are no gradients, and may depend on the group."""
+        return None if self._has_unweighted_gradients else self._weighted
+
+    def _get_isolated_batch(self, command: Compute) -> int | None:
+        """An audit compares the arrays of `submit_gradients`, so they must stand for one batch."""
+        return command.batch_index if command.is_audited and self._audited_names is None else None
 
     def _wait_for_command(self, *, remove: bool) -> Compute | Finish:
         self._confirmed_step = NO_STEP  # A rollback may lower the step during this wait.
@@ -592,7 +604,7 @@ class Replica:
 
     def _check_accumulation(self) -> None:
         batches = self._batches
-        if not (self._unsubmitted and batches.is_accumulating and batches.remaining):
+        if not (self._unsubmitted and batches.is_accumulating and batches.missing):
             raise RuntimeError(
                 "accumulate_gradients needs a step from iter_steps(accumulate=True), and one call "
                 "per entry of its batch_indexes"
@@ -613,15 +625,15 @@ class Replica:
         is_audited = command.is_audited and self._batches.remaining[0] == command.batch_index
         gradients = self._batches.add_batch(gradients, batch_weight, is_empty=is_empty)
         if is_audited:
-            self._executor.record_batch_digest(command, digest_gradients(gradients, self._weighted))
+            self._batch_digest = digest_gradients(gradients, self._audited_names)
         self._executor.warmup_check.add_first_batch(gradients, command)
         self._weight, self._has_parts = None, False
 
     def _check_complete_list(self, metrics: Metrics | None, weight: SupportsFloat | None) -> None:
         batches = self._batches
-        if batches.remaining:
+        if batches.missing:
             raise RuntimeError(
-                f"batch {batches.remaining[0]} of this step has no gradient; with accumulate=True, "
+                f"batch {batches.missing[0]} of this step has no gradient; with accumulate=True, "
                 "accumulate each entry of step.batch_indexes, also in a warm-up step"
             )
         if metrics is not None or weight is not None:
@@ -648,10 +660,15 @@ class Replica:
         else:
             if batches.is_accumulating:
                 self._check_complete_list(metrics, weight)
-                batches.add_common_gradients(gradients, self._weighted)
+                common_gradients = batches.add_common_gradients(gradients, self._weighted)
                 self._has_parts = False
             else:
                 self._add_batch(gradients, metrics, weight, is_empty)
+                common_gradients = {}
+            if batches.yielded[0] == self._get_isolated_batch(command):
+                self._batch_digest += digest_gradients(common_gradients, None)
+            if command.is_audited and not batches.remaining:
+                self._executor.record_batch_digest(command, self._batch_digest)
             if batches.remaining:
                 return None
             gradients = batches.get_sum()
