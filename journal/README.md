@@ -518,6 +518,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### Other
 
+- [A restart readmitted a group that had failed the audit](audit-verdict-lost-in-a-restart.md)
+- [The audit ignored unweighted gradients, and the arrays of a whole list](audit-ignored-some-gradients.md)
 - [A URL became a local directory](urls-as-paths.md)
 - [A change next to `break` was dropped](change-at-break-dropped.md)
 - [A checksum that all groups acknowledged was replaced](confirmed-checksum-replaced.md)
