@@ -9,6 +9,9 @@
 **Fix.** A close waits ten times `--close-timeout` for a group that a launcher is running, and a start timeout is no final failure. A program that has not reached the last step makes `run` exit with 8.
 The Trainer raises `FileNotFoundError`.
 
+**Failed attempt.** At first the longer wait applied to every group with a running rank. A lost machine, or a failed rank with `--restart-scope rank`, then delayed the other groups by 10 minutes.
+A launcher now expects a group that only waits for a remote rank for 60 s, and one whose local rank has failed not at all. That also removed the wait of 60 s between two stages.
+
 **Cost.** A program that hangs at each start delays the end of the job by 10 minutes instead of one.
 
 **Test.** `test_group_whose_restart_outlasts_the_close_timeout_runs_to_its_end`, `test_job_ends_although_a_restarted_group_is_still_starting`, `test_only_a_group_with_the_best_checkpoint_returns`.

@@ -3,6 +3,7 @@
 import os
 import signal
 
+import pytest
 from jobs.known_issues import check_promise, parametrize_trigger
 from launcher.test_consecutive_runs import remove_flag
 from launcher.test_job_end import get_saved_step
@@ -12,7 +13,7 @@ from epochfence.protocol.records import parse_addresses
 from epochfence.transport.client import fetch_status
 
 
-@parametrize_trigger("is_killed", False, True, "a rank that closes without rank 0 leaves no run")
+@pytest.mark.parametrize("is_killed", [False, True])
 def test_next_stage_starts_soon_after_rank_0_has_crashed_after_its_loop(workspace, is_killed):
     for flag in ("hold-step-5-0", "hold-step-5-1"):
         workspace.set_flag(flag)
@@ -27,7 +28,8 @@ def test_next_stage_starts_soon_after_rank_0_has_crashed_after_its_loop(workspac
     remove_flag(workspace, "hold-step-5-1")
     # A close logs its wait after 30 s.
     matches = launcher.wait_for_matches("run 1 starts|closing the Replica waits")
-    check_promise(matches[0] == "run 1 starts")
+    assert matches[0] == "run 1 starts"
+    assert launcher.wait_for_exit() == 0 and get_saved_step(workspace) == 10
 
 
 @parametrize_trigger("is_stopped", False, True, "a stopped stage looks like a stopped program")

@@ -45,7 +45,9 @@ def test_missing_or_unknown_storage_is_an_error(
     status = LauncherStatus("job", True, 5, 1, 1, 1, frozenset(states), {}, has_store=has_store)
     watcher._record_status(replace(status, last_step=last_step), 0.0)
     watcher.requested_at = float("inf" if is_recent else "-inf")
-    error = asyncio.run(find_storage_error(watcher, [tmp_path], lambda: False, is_stopped=True))
+    error = asyncio.run(
+        find_storage_error(watcher, [tmp_path], lambda: False, exited_at=0.0, is_stopped=True)
+    )
     assert error is None if expected is None else expected in error
 
 

@@ -222,10 +222,11 @@ class GroupSupervisor:
 
     @property
     def is_waiting_for_peers(self) -> bool:
-        """Whether its ranks can do no more until those of another launcher start."""
+        """Whether its ranks can do no more until other ranks of its group start."""
         is_connected = self._watcher.get_group_state(self.group) in CONNECTED_STATES
-        is_starting = self.is_running and not all(p.is_open for p in self._read_programs())
-        return self._has_remote_ranks and not (is_connected or is_starting)
+        if not self.is_running:
+            return self.rendezvous is not None and not is_connected
+        return not is_connected and all(each.is_open for each in self._read_programs())
 
     @property
     def has_opened_replica(self) -> bool:

@@ -137,11 +137,11 @@ class Launcher:
 
     async def _end_signalled_run(self) -> None:
         """Stop the service first, so that the resume command is the last line of the log."""
-        has_service = await self._has_service()
+        exited_at, has_service = time.monotonic(), await self._has_service()
         if self._watcher.status and len(self._signals) == 1:
             await self._watcher.refresh_status()
         has_successor = has_service and await self._wait_before_service_exit()
-        if not has_successor and (error := await self._find_storage_error()):
+        if not has_successor and (error := await self._find_storage_error(exited_at)):
             logger.error("%s", error)  # The exit code remains that of the signal.
         if not has_service:
             return
@@ -196,13 +196,17 @@ class Launcher:
         await wait_for_last_step(get_last_step, self._has_second_signal)
         return False
 
-    async def _find_storage_error(self) -> str | None:
+    async def _find_storage_error(self, exited_at: float) -> str | None:
         finished = (g.find_leader_directory() for g in self._groups if g.has_ended_loop)
         directories, status = list(filter(None, finished)), self._watcher.status
         is_drained = self._signals or (status and status.drained_groups)
         is_stopped = bool(is_drained) or not all(group.has_ended_loop for group in self._groups)
         return await find_storage_error(
-            self._watcher, directories, self._has_second_signal, is_stopped=is_stopped
+            self._watcher,
+            directories,
+            self._has_second_signal,
+            exited_at=exited_at,
+            is_stopped=is_stopped,
         )
 
     async def _export_final_step(
@@ -323,7 +327,7 @@ class Launcher:
                 "further, repeat the command, or use `epochfence export` to keep that step",
                 ExitCode.MEMBERS_FAILED,
             )
-        storage_error = await self._find_storage_error()
+        storage_error = await self._find_storage_error(exited_at)
         try:
             await self._export_result(has_moved_groups=has_moved_groups)
             self._check_final_failures()
@@ -581,7 +585,13 @@ class Launcher:
             self._unfinished_at = time.monotonic()
         # The closing groups would wait for minutes, although a machine may be lost for good.
         is_overdue = time.monotonic() > self._unfinished_at + RELAUNCH_SECONDS
-        awaited = (each for each in active if not (is_overdue and each.is_waiting_for_peers))
+        # With --restart-scope rank, a failed rank restarts only once another group opens a Replica.
+        failed = {group.group for group in self._find_resumable_groups()}
+        awaited = (
+            each
+            for each in active
+            if not ((is_overdue or each.group in failed) and each.is_waiting_for_peers)
+        )
         expected = tuple((each.group, max(first_run, each.count_left_runs())) for each in awaited)
         report = ProgramReport(runs, bool(active), self._count_failed_ranks(), expected)
         self._watcher.report_programs(report)

@@ -1,7 +1,6 @@
 """What must be stored of the last saved step when a launcher exits. Unknown counts as missing."""
 
 import asyncio
-import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -40,14 +39,15 @@ async def find_storage_error(
     finished_directories: Sequence[Path],
     is_interrupted: Callable[[], bool],
     *,
+    exited_at: float,
     is_stopped: bool,
 ) -> str | None:
     """Return what is missing, unless other groups have the step and are yet to leave.
 
-    Call this once the launcher's groups have exited. `finished_directories` has the directory of
+    The launcher's groups had exited by `exited_at`. `finished_directories` has the directory of
     each rank 0 of this launcher whose loop has ended. `is_stopped` is True after a drain.
     """
-    status, exited_at = watcher.status, time.monotonic()
+    status = watcher.status
     if status is None:
         return None
     while (status.has_store or finished_directories) and watcher.has_recent_status:
