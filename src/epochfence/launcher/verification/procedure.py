@@ -66,7 +66,11 @@ def verify_resumption(
 ) -> Verdict:
     """Raises CommandError if a job fails, and ConfigurationError if the program is too short."""
     report_progress(f"running an uninterrupted job up to step {step_count}")
-    expected = Trial(settings, "uninterrupted").run_until(step_count)
+    try:
+        expected = Trial(settings, "uninterrupted").run_until(step_count)
+    except UndeclaredStateError as error:
+        text = f"UNDECLARED STATE: the uninterrupted job was refused.\n{error}"
+        return Verdict(ExitCode.UNDECLARED_STATE, text)
     kill_steps = _choose_kill_steps(requested_kill_steps, len(expected) - 1)
 
     report_progress(f"running a second job, which is killed after step {kill_steps[0]}")

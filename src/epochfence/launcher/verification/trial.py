@@ -29,6 +29,7 @@ POLL_SECONDS = 0.05
 EXIT_TIMEOUT_SECONDS = 60.0
 HEARTBEAT_TIMEOUT_SECONDS = 20
 """A loaded machine must not remove a group."""
+_RESTART_MARKER = "RestartRequiredError: "
 LOG_TAIL_LINE_COUNT = 30
 _IGNORED_VARIABLES = frozenset(
     f"EPOCHFENCE_{name.upper()}" for name in (*DEPLOYMENT_SETTINGS, "group", "rank")
@@ -84,8 +85,8 @@ class Trial:
     def _start_launcher(self, last_step: int, log: IO[bytes]) -> subprocess.Popen[bytes]:
         settings = self._settings
         initial_state_directory = settings.output_directory / "initial-state"
-        loads_initial_state = initial_state_directory.exists()
         initial_state_directory.mkdir(exist_ok=True)
+        loads_initial_state = any(initial_state_directory.iterdir())
         plan = TracePlan(
             str(self._trace_directory), last_step, str(initial_state_directory), loads_initial_state
         )
@@ -109,21 +110,31 @@ class Trial:
             stderr=subprocess.STDOUT,
         )
 
+    def _run_launcher(self, last_step: int) -> tuple[CommandError | None, list[str]]:
+        """Return the error of this run, if any, with the lines of its output."""
+        with self._log_path.open("ab") as log:
+            offset = log.tell()
+            with self._start_launcher(last_step, log) as launcher:
+                try:
+                    error = self._wait_for_step(launcher, last_step)
+                finally:
+                    _kill_job(launcher)
+        text = self._log_path.read_bytes()[offset:].decode(errors="replace") if error else ""
+        return error, list(map(escape_control_characters, text.splitlines()))
+
     def run_until(self, last_step: int) -> Trace:
         """Start or resume the job, and kill it once `last_step` is saved, unless it ends before."""
-        with self._log_path.open("ab") as log, self._start_launcher(last_step, log) as launcher:
-            try:
-                error = self._wait_for_step(launcher, last_step)
-            finally:
-                _kill_job(launcher)
+        error, lines = self._run_launcher(last_step)
+        for _ in range(self._settings.group_count):  # A failure may end the other groups early.
+            if self._is_step_traced(1) or not any(_RESTART_MARKER in line for line in lines):
+                break
+            # A new job needs a second process to tell noise from undeclared state.
+            error, lines = self._run_launcher(last_step)
         if error:
-            text = self._log_path.read_text(errors="replace")
-            lines = list(map(escape_control_characters, text.splitlines()))
             for line in reversed(lines):
                 # The earlier steps have agreed, so varying repetitions are no noise.
-                reason = line.partition("RestartRequiredError: ")[2].partition(", which is")[0]
-                marker = f"ProgramRefusedError: {UNDECLARED_STATE_PREFIX}: "
-                if reason := reason or line.partition(marker)[2]:
+                reason = line.partition(_RESTART_MARKER)[2].partition(", which is")[0]
+                if reason := reason or line.partition(f": {UNDECLARED_STATE_PREFIX}: ")[2]:
                     raise UndeclaredStateError(reason)
             print(*lines[-LOG_TAIL_LINE_COUNT:], sep="\n", file=sys.stderr)
             raise error
