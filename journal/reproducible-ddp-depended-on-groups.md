@@ -4,7 +4,7 @@
 
 **Cause.** DDP reorders its buckets after a process's first backward pass, which changes the order of its sums. Step 1 used each process's first computation.
 
-**Fix.** The warm-up check now runs at step 0 too. Without that check, the leader of a reproducible or audited job requests one warm-up before a process's first computation.
+**Fix.** The leader of a reproducible or audited job requests one warm-up before a process's first computation, unless the warm-up check has just run one.
 
 **Rejected.** Fixing DDP's buckets by an empty backward pass would not work with `static_graph=True`, and would leave other programs whose first computation differs.
 

@@ -419,7 +419,7 @@ class StepDriver:
         """A process's first computation may round differently, as before DDP orders its buckets."""
         context, schedule = self._context, self._schedule
         are_bits_compared = schedule.is_reproducible or schedule.audit_interval > 0
-        return are_bits_compared and not (context.has_computed or context.has_warmup_check)
+        return are_bits_compared and not (context.has_computed or self._check.has_warmed_up)
 
     def _complete_gradient(self, batch_list: tuple[int, ...]) -> bool:
         """Return whether the last computation that `batch_list` needs has been requested."""

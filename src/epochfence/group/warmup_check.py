@@ -59,6 +59,10 @@ class _RepetitionCheck:
         self._finding: tuple[str, tuple[str, ...]] = ("", ())
         """The observation and the differing values that a refusal names."""
 
+    @property
+    def has_warmed_up(self) -> bool:
+        return self._repeated_step > 0
+
     def _request_results(
         self, phase: CheckPhase, create_command: Callable[[int, int], ranks.RankCommand]
     ) -> None:
