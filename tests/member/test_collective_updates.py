@@ -38,6 +38,7 @@ def test_ranks_replay_together_when_their_heal_is_interrupted(start_job):
     job.kill(*job.get_members(2))
     job.wait_for_groups([0, 1, 3])
     assert job.get_commands(job.get_members(3)[0], "GrantReplay")
+    job.kill(*job.get_members(3))  # Otherwise the job advances between the reads of both ranks.
     assert_equal_updates(job, 3)
 
 

@@ -254,6 +254,18 @@ def test_failure_domain_with_all_copies_is_reported(create_job):
     job.wait_until(lambda s: any("east" in text and "all copies" in text for text in s.suggestions))
 
 
+def test_start_id_of_another_start_is_refused(create_job):
+    job = create_job(group_count=1, group_size=2)
+    leader, rank = job.get_members(0)
+    leader.environment["EPOCHFENCE_START_ID"] = "second"
+    rank.environment["EPOCHFENCE_START_ID"] = "first"
+    job.start(*job.services, leader)
+    assert "has start_id='first', but the group's rank 0 has 'second'" in job.run_until_error(rank)
+    rank.environment["EPOCHFENCE_START_ID"] = "second"
+    job.start(rank)
+    job.wait_for_step(2)
+
+
 def test_heal_rate_limit(start_job):
     job = start_job(padding_bytes=PADDING_BYTES)
     job.remove_group(2)

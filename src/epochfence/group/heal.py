@@ -164,8 +164,13 @@ class HealDriver:
     def _order_replay(self) -> None:
         if self._replay_order is None or self._target is None:
             return
-        positions, checksums = self._positions, self._target.checksums
-        finished = [rank for rank, each in positions.items() if each.checksum == checksums[rank]]
+        positions, target = self._positions, self._target
+        # A shard that no update changes has the target's checksum at every step of the replay.
+        finished = [
+            rank
+            for rank, each in positions.items()
+            if (each.step, each.checksum) == (target.step, target.checksums[rank])
+        ]
         if self._replay_order.advance(finished):
             self._positions = {rank: replace(each, checksum="") for rank, each in positions.items()}
 
