@@ -2,6 +2,7 @@
 
 import os
 import signal
+import sys
 
 import pytest
 from jobs.known_issues import check_promise, parametrize_trigger
@@ -11,6 +12,42 @@ from launcher.test_run_end import ENDLESS, create_command, wait_for_events
 
 from epochfence.protocol.records import parse_addresses
 from epochfence.transport.client import fetch_status
+
+LATE_CRASH_SCRIPT = """
+import os, signal, time
+from pathlib import Path
+import numpy as np
+from epochfence import Replica
+
+rank, restart_count = os.environ["EPOCHFENCE_RANK"], os.environ["EPOCHFENCE_RESTART_COUNT"]
+
+def crash_after_other_loop(saved):
+    if (saved.index, rank, restart_count) == (3, "1", "0"):
+        while not Path("loop-ended-0").exists():
+            time.sleep(0.01)
+        os.kill(os.getpid(), signal.SIGKILL)
+
+with Replica({"weights": np.zeros(4)}, lambda *_: None, on_saved=crash_after_other_loop) as replica:
+    for step in replica.iter_steps(3):
+        replica.submit_gradients({"weights": np.ones(4)})
+    Path(f"loop-ended-{rank}").touch()
+    while Path("hold-close").exists():
+        time.sleep(0.01)
+"""
+
+
+@parametrize_trigger("scope", "group", "rank", "its restart needs a rank 0 that has left the loop")
+def test_rank_that_crashes_after_the_loop_of_its_sibling_runs_to_its_end(workspace, scope):
+    workspace.set_flag("hold-close")
+    options = ("--group-size=2", f"--restart-scope={scope}", "--close-timeout=3")
+    launcher = workspace.start_command(
+        "run", *options, "--", sys.executable, "-c", LATE_CRASH_SCRIPT
+    )
+    launcher.wait_for_matches("rank 1 was killed")
+    remove_flag(workspace, "hold-close")
+    exit_code = launcher.wait_for_exit()
+    assert (exit_code == 0) == (workspace.directory / "loop-ended-1").exists()
+    check_promise(exit_code == 0, launcher.stderr)
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
