@@ -1,10 +1,13 @@
 """Detects uses of a group's own gradient, for which a plain loop would have the mean."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack, contextmanager
+from functools import partial
 
 import torch
 from torch import Tensor, nn
+from torch.autograd import Variable
 
 from epochfence.errors import ConfigurationError, create_unsaved_change_error
 
@@ -40,6 +43,27 @@ class GradientGuard:
                     "group's; use the framework's clipping by norm, or edit the mean gradient in "
                     "optimizer.register_step_pre_hook"
                 )
+
+
+@contextmanager
+def guard_backward_passes(model: nn.Module) -> Iterator[None]:
+    """Wraps the program's own `backward()` calls, and refuses an edit after any of them."""
+    guards: dict[str, GradientGuard] = {}
+
+    def renew_guard(name: str, parameter: Tensor, _: Tensor) -> None:
+        if name in guards:
+            guards[name].check_unmodified()
+        guard = guards[name] = GradientGuard()
+        Variable._execution_engine.queue_callback(partial(guard.record_norm, name, parameter))
+
+    with ExitStack() as handles:
+        for name, parameter in model.named_parameters():
+            if parameter.requires_grad:
+                hook = partial(renew_guard, name, parameter)
+                handles.enter_context(parameter.register_hook(hook))  # type: ignore[no-untyped-call]
+        yield
+    for guard in guards.values():
+        guard.check_unmodified()
 
 
 class ClippingGuard:

@@ -34,6 +34,7 @@ class JobOptions:
     def __init__(self, keywords: Mapping[str, Any]) -> None:
         self.replica_keywords = dict(keywords)
         self.allows_gradient_reads = pop_flag(self.replica_keywords, "gradient_independent_state")
+        self.allows_local_collectives = pop_flag(self.replica_keywords, "local_collectives")
         # It overlaps the commit with the next computation, which gains up to 15% of a step. It is
         # off, since a hook's own writes may then be of an aborted step. Set it if no hook has any.
         # See journal/framework-committed-callbacks.md.

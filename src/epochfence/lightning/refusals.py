@@ -4,7 +4,9 @@ from typing import Any
 
 from lightning.pytorch import callbacks
 from lightning.pytorch.plugins.io import AsyncCheckpointIO
+from lightning.pytorch.utilities.model_helpers import is_overridden
 from lightning.pytorch.utilities.signature_utils import is_param_in_hook_signature
+from torch import nn
 
 from epochfence.errors import ConfigurationError
 
@@ -26,6 +28,31 @@ _CALLBACK_ALTERNATIVES = {
 def refuse_feature(is_used: object, feature: str, alternative: str) -> None:
     if is_used:
         raise ConfigurationError(f"EpochfenceStrategy does not support {feature}; {alternative}")
+
+
+def refuse_checkpoint_hooks(trainer: Any) -> None:
+    """`on_load_checkpoint` declares state, but no resume or heal reads a checkpoint file."""
+    for owner in (trainer.lightning_module, *trainer.callbacks):
+        refuse_feature(
+            is_overridden("on_load_checkpoint", owner),
+            f"{type(owner).__name__}.on_load_checkpoint, which no resume of the job calls",
+            "keep that state in a persistent buffer, or in the state_dict of a callback or the "
+            "DataModule; if the hook restores nothing that training changes, pass "
+            "stateless_checkpoint_hooks=True to EpochfenceStrategy",
+        )
+
+
+def refuse_synchronized_norms(trainer: Any) -> None:
+    """For a step with several contributors. Without a process group, these layers are local."""
+    is_requested = trainer._accelerator_connector._layer_sync is not None
+    layers = trainer.lightning_module.modules()
+    refuse_feature(
+        is_requested or any(isinstance(layer, nn.SyncBatchNorm) for layer in layers),
+        f"{'sync_batchnorm=True' if is_requested else 'SyncBatchNorm'} with several "
+        "contributors, each of which would normalize with the statistics of its own batch",
+        "use GroupNorm or LayerNorm, or accept those statistics with plain BatchNorm layers and "
+        "sync_batchnorm=False",
+    )
 
 
 def validate_trainer(trainer: Any) -> None:

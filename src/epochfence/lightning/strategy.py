@@ -1,6 +1,7 @@
 """A Lightning Strategy in which each process is one replica group."""
 
 import os
+import sys
 from collections.abc import Callable, Collection, Iterator
 from contextlib import nullcontext
 from dataclasses import replace
@@ -18,6 +19,7 @@ from torch import Tensor
 from torch.utils._pytree import tree_unflatten
 from torch.utils.data import DataLoader
 
+from epochfence.frameworks.gradient_guard import guard_backward_passes
 from epochfence.frameworks.loop import write_output
 from epochfence.frameworks.metric_names import validate_metric_names
 from epochfence.frameworks.options import JobOptions, pop_flag
@@ -25,7 +27,12 @@ from epochfence.frameworks.output import OutputWriter
 from epochfence.frameworks.start_hooks import suspend_hook_guard
 from epochfence.lightning import checkpoints
 from epochfence.lightning.fit_loop import FitDriver
-from epochfence.lightning.refusals import refuse_feature, validate_trainer
+from epochfence.lightning.refusals import (
+    refuse_checkpoint_hooks,
+    refuse_feature,
+    refuse_synchronized_norms,
+    validate_trainer,
+)
 from epochfence.lightning.repeated_writes import skip_repeated_writes
 from epochfence.torch.device.selection import select_device
 
@@ -80,10 +87,11 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         super().__init__("cpu")
         self._batch_independent_metrics = validate_metric_names(batch_independent_metrics)
         self._guards_hooks = not pop_flag(options, "idempotent_start_hooks")
+        self._allows_checkpoint_hooks = pop_flag(options, "stateless_checkpoint_hooks")
         self._options = JobOptions(options)
         self._sources: list[DataLoader[Any]] = []
         self._driver: FitDriver | None = None
-        self._is_configured = False
+        self._is_configured = self._has_checked_norms = False
 
     @property
     def _trainer(self) -> Any:
@@ -94,6 +102,12 @@ class EpochfenceStrategy(SingleDeviceStrategy):
     def is_distributed(self) -> bool:
         """Lightning drops `sync_dist` without this. Outside training, it would split loaders."""
         return self._driver is not None and bool(self._trainer.training)
+
+    @property
+    def _has_several_contributors(self) -> bool:
+        """A job that began with one contributor may have grown."""
+        step = self._driver.loop.step if self._driver else None
+        return max(self._options.world_size, step.batch_count if step else 0) > 1
 
     def _prepare_data(self) -> None:
         connector = self._trainer._data_connector
@@ -109,6 +123,8 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         if trainer.state.fn == "fit":
             refuse_feature(self._driver, "a second fit()", "run each stage as a job of its own")
             validate_trainer(trainer)
+            if not self._allows_checkpoint_hooks:
+                refuse_checkpoint_hooks(trainer)
             trainer.fit_loop.run = self._run_fit_loop
             trainer.fit_loop.setup_data = self._setup_data
             # Lightning's handler exits with code 0, as a finished loop does. The Replica's drains.
@@ -193,6 +209,9 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         """Lightning calls this after the hooks of the callbacks and the module."""
         assert self._driver is not None
         self._driver.batch_start_guard.close()
+        if not self._has_checked_norms and self._has_several_contributors:
+            refuse_synchronized_norms(self._trainer)
+            self._has_checked_norms = True
 
     def training_step(self, *arguments: Any, **keywords: Any) -> Any:
         assert self._driver is not None
@@ -209,7 +228,8 @@ class EpochfenceStrategy(SingleDeviceStrategy):
             return super().backward(closure_loss, optimizer, *args, **kwargs)
         loss = closure_loss = precision.pre_backward(closure_loss, module)
         if is_overridden("backward", module):
-            precision.backward(closure_loss, module, optimizer, *args, **kwargs)
+            with guard_backward_passes(module) if self._has_several_contributors else nullcontext():
+                precision.backward(closure_loss, module, optimizer, *args, **kwargs)
             loss = torch.zeros((), requires_grad=True)  # Only marks the gradients as final.
         driver.loop.run_backward(loss, is_last=True)
         return precision.post_backward(closure_loss, module)
@@ -225,13 +245,37 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         self._driver.finish_step()
         return loss
 
+    def _check_collective(self, name: str) -> None:
+        """In an evaluation, a group's own value covers all samples."""
+        if self._driver and self._trainer.training and not self._options.allows_local_collectives:
+            refuse_feature(
+                self._has_several_contributors,
+                f"{name} in training, where it would return only this group's value",
+                "pass the value to self.log in training_step, which averages it; if this group's "
+                "own value is sufficient, pass local_collectives=True to EpochfenceStrategy",
+            )
+
+    def _check_agreement(self, name: str) -> None:
+        """Lightning's own callers pass paths, decisions on saved values, or a stop request."""
+        caller_module = sys._getframe(2).f_globals.get("__name__", "")
+        if self._driver and self._driver.has_work() and not caller_module.startswith("lightning."):
+            self._check_collective(name)
+
     def all_gather(self, tensor: Tensor, *arguments: Any, **keywords: Any) -> Tensor:
-        refuse_feature(
-            self._driver and self._trainer.training and self._options.world_size > 1,
-            "all_gather in training, where it would return only this group's value",
-            "pass the value to self.log in training_step, which averages it",
-        )
+        self._check_collective("all_gather")
         return tensor
+
+    def reduce(self, tensor: Any, *arguments: Any, **keywords: Any) -> Any:
+        self._check_collective("reduce")
+        return tensor
+
+    def broadcast(self, obj: Any, src: int = 0) -> Any:
+        self._check_agreement("broadcast")
+        return obj
+
+    def reduce_boolean_decision(self, decision: bool, all: bool = True) -> bool:
+        self._check_agreement("reduce_boolean_decision")
+        return decision
 
     @suspend_hook_guard()
     def optimizer_state(self, optimizer: Any) -> dict[str, Tensor]:
