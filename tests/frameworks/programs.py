@@ -165,6 +165,7 @@ def train_lightning(run, module_class=Module):
         "gradient_clip_val": MAX_NORM,
         "precision": "bf16-mixed" if run.precision == "mixed" else 32,
         "log_every_n_steps": 2,
+        "use_distributed_sampler": False,
         "logger": Recorder(run.directory),
         "callbacks": [checkpoints, EarlyStopping("eval_loss", 100, run.evaluation_limit - 1)],
     }

@@ -55,7 +55,7 @@ def fit_module(script, module, sample_count=10, ckpt_path=None, options=None, **
         enable_progress_bar=False,
         enable_model_summary=False,
         num_sanity_val_steps=0,
-        **{"logger": False} | arguments,
+        **{"logger": False, "use_distributed_sampler": False} | arguments,
     )
     loaders = DataLoader(torch.arange(float(sample_count))), DataLoader(torch.ones(1))
     trainer.fit(module, *loaders, ckpt_path=ckpt_path)

@@ -71,11 +71,18 @@ class JobOptions:
         # A service without its log learns of the job only once the groups have joined.
         epoch = None if status.job_id else self.read_stored_epoch()
         job = epoch.job if epoch else status
-        self.world_size = int(job.inputs.get(WORLD_SIZE_INPUT, status.planned_contributor_count))
+        self._recorded_inputs = job.inputs
+        self._assumed_inputs: dict[str, str] = {}
+        planned_count = str(status.planned_contributor_count)
+        self.world_size = int(self.assume_input(WORLD_SIZE_INPUT, planned_count))
         """The batches in the job's first step, as planned. It fixes the steps of an epoch."""
         self.lineage_id = get_lineage_id(job.job_id or NO_JOB_ID)
         self.run_number = status.ended_run_count
         """Of the run that is in progress, or that this process begins."""
+
+    def assume_input(self, name: str, default: str) -> str:
+        """Return the job's value of an input that its first run has chosen, or else `default`."""
+        return self._assumed_inputs.setdefault(name, self._recorded_inputs.get(name, default))
 
     def read_stored_epoch(self) -> EpochRecord | None:
         """Return the last epoch on this group's disk."""
@@ -99,15 +106,15 @@ class JobOptions:
             return False
         return status.is_finished or any(each.state == "finished" for each in status.group_details)
 
-    def check_world_size(self) -> None:
-        """Raise an error that a launcher restarts, if a recovery has found another `world_size`."""
+    def check_assumed_inputs(self) -> None:
+        """Raise an error that a launcher restarts, if a recovery has found other values."""
         status = self._try_fetch_status()
-        actual = status.inputs.get(WORLD_SIZE_INPUT) if status else None
-        if actual is not None and int(actual) != self.world_size:
-            raise RefusedError(
-                f"the job has world_size={actual}, but this process assumed {self.world_size} "
-                "before the service knew the job; a restart corrects it"
-            )
+        for name, assumed in self._assumed_inputs.items():
+            if status and (actual := status.inputs.get(name, assumed)) != assumed:
+                raise RefusedError(
+                    f"the job has {name}={actual}, but this process assumed {assumed} "
+                    "before the service knew the job; a restart corrects it"
+                )
 
     def fetch_restore_points(self) -> list[int] | None:
         """Return the possible targets of a rollback, or None if no service knows them now."""

@@ -9,10 +9,27 @@ import numpy as np
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
+from epochfence.errors import create_unsaved_change_error
 from epochfence.torch.device.generators import (
     get_torch_generator_states,
     set_torch_generator_states,
 )
+
+
+def merge_buffers(initial: list[Any], trained: list[Any], evaluated: list[Any]) -> list[Any]:
+    """Combine two results of `copy_buffers` that have both begun with the values of `initial`."""
+    merged = []
+    for copies in zip(initial, trained, evaluated, strict=True):
+        initial_bytes, trained_bytes, evaluated_bytes = (values.tobytes() for _, values in copies)
+        if initial_bytes not in (trained_bytes, evaluated_bytes):
+            raise create_unsaved_change_error(
+                f"buffer {copies[0][0].name!r} changed in the micro-batches of a step, and in an "
+                "evaluation between them, which has the saved value; evaluate only after an "
+                "optimizer step, as with a val_check_interval that is a multiple of "
+                "accumulate_grad_batches"
+            )
+        merged.append(copies[1] if evaluated_bytes == initial_bytes else copies[2])
+    return merged
 
 
 class GeneratorSnapshot:

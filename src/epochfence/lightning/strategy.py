@@ -34,6 +34,7 @@ from epochfence.lightning.refusals import (
     validate_trainer,
 )
 from epochfence.lightning.repeated_writes import skip_repeated_writes
+from epochfence.lightning.shuffling import should_add_shuffling
 from epochfence.torch.device.selection import select_device
 
 
@@ -202,7 +203,8 @@ class EpochfenceStrategy(SingleDeviceStrategy):
             clip_grad_by_norm=lambda _, max_norm: driver.loop.clip_mean_gradient(max_norm, ()),
             clip_grad_by_value=lambda *_: refuse_feature(True, "clipping by value", "clip by norm"),
         )
-        driver.run_job(self._sources[0])
+        source = self._sources[0]
+        driver.run_job(source, should_add_shuffling(self._trainer, source, self._options))
         fit_loop.on_run_end()
 
     def on_train_batch_start(self, batch: Any, batch_idx: int) -> None:

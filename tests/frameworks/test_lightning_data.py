@@ -1,0 +1,141 @@
+"""The order and the structure of Lightning's training batches, and the state of a DataModule."""
+
+import lightning
+import pytest
+from frameworks.script_job import ScriptJob
+from frameworks.test_lightning_scripts import Module
+from torch.utils.data import BatchSampler, DataLoader, DistributedSampler, SequentialSampler
+
+from epochfence import ConfigurationError
+from epochfence.lightning import EpochfenceStrategy
+
+SAMPLES = list(range(16))
+
+
+def create_trainer(script, **arguments):
+    return lightning.Trainer(
+        strategy="auto" if script.group is None else EpochfenceStrategy(**script.options),
+        logger=False,
+        enable_checkpointing=False,
+        enable_progress_bar=False,
+        **arguments,
+    )
+
+
+class CustomBatchSampler(BatchSampler):
+    pass
+
+
+LOADER_FACTORIES = {
+    "sequential": lambda: DataLoader(SAMPLES, 2),
+    "shuffled": lambda: DataLoader(SAMPLES, 2, shuffle=True),
+    "distributed": lambda: DataLoader(
+        SAMPLES, 2, sampler=DistributedSampler(SAMPLES, 1, 0, shuffle=False)
+    ),
+    "custom": lambda: DataLoader(
+        SAMPLES, batch_sampler=CustomBatchSampler(SequentialSampler(SAMPLES), 2, False)
+    ),
+}
+
+
+def record_order(script, loader_name="sequential", max_epochs=1, **arguments):
+    """Return the samples of the last epoch's saved steps, without those of warm-ups."""
+
+    class RecordingModule(Module):
+        def observe_batch(self, batch):
+            driver = self.trainer.strategy._driver
+            if self.current_epoch == max_epochs - 1 and not driver.is_batch_discarded:
+                batches[driver.loop.step.batch_index] = batch.tolist()
+
+    batches, trainer = {}, create_trainer(script, max_epochs=max_epochs, **arguments)
+    try:
+        trainer.fit(RecordingModule(), LOADER_FACTORIES[loader_name]())
+    except ConfigurationError as error:
+        return str(error)
+    return [sample for index in sorted(batches) for sample in batches[index]]
+
+
+def test_several_contributors_shuffle_a_sequential_loader(tmp_path):
+    job = ScriptJob(tmp_path, record_order, batches_per_step=2)
+    for epoch_count in (1, 2):
+        (order,) = job.run_groups(max_epochs=epoch_count)
+        assert order != sorted(order) == SAMPLES
+
+
+@pytest.mark.parametrize(
+    ("loader_name", "options"), [("sequential", {}), ("distributed", {"batches_per_step": 2})]
+)
+def test_order_is_kept_where_lightning_would_keep_it(tmp_path, loader_name, options):
+    job = ScriptJob(tmp_path, record_order, **options)
+    assert job.run_groups(loader_name=loader_name) == [SAMPLES]
+
+
+def test_job_that_began_without_shuffling_keeps_its_order(tmp_path):
+    job = ScriptJob(tmp_path, record_order, batches_per_step=2)
+    assert job.run_groups(use_distributed_sampler=False) == [SAMPLES]
+    assert job.run_groups(max_epochs=2) == [SAMPLES]
+
+
+def test_sequential_sampler_of_a_custom_batch_sampler_is_refused(tmp_path):
+    job = ScriptJob(tmp_path, record_order, batches_per_step=2)
+    assert "use_distributed_sampler=False" in job.run_groups(loader_name="custom")[0]
+    assert job.run_groups(loader_name="custom", use_distributed_sampler=False) == [SAMPLES]
+
+
+def train_on_container(script):
+    class ContainerModule(Module):
+        def observe_batch(self, batch):
+            (samples,) = batch["images"]
+            sizes.add(len(samples))
+
+    sizes = set()
+    create_trainer(script, max_epochs=1).fit(
+        ContainerModule(), {"images": [DataLoader(SAMPLES, 4)]}
+    )
+    return [*sizes]
+
+
+def test_batch_has_the_container_of_its_loader(tmp_path):
+    job = ScriptJob(tmp_path, train_on_container)
+    assert job.run_groups() == [job.run_plain()] == [[4]]
+
+
+def train_curriculum(script, max_epochs, has_state=True):
+    class StatelessData(lightning.LightningDataModule):
+        level = 1
+
+        def train_dataloader(self):
+            return DataLoader(SAMPLES, 4)
+
+    class CurriculumData(StatelessData):
+        def state_dict(self):
+            return {"level": self.level}
+
+        def load_state_dict(self, state):
+            self.level = state["level"]
+
+    class CurriculumModule(Module):
+        def training_step(self, batch, _):
+            return -self.weight * data.level
+
+        def on_train_epoch_start(self):
+            data.level += 10 * has_state
+
+        def on_train_batch_end(self, *_):
+            data.level += has_state
+
+    module, data = CurriculumModule(), CurriculumData() if has_state else StatelessData()
+    create_trainer(script, max_epochs=max_epochs).fit(module, datamodule=data)
+    return module.weight.item(), data.level
+
+
+def test_datamodule_state_survives_a_kill_and_a_resume(tmp_path):
+    job = ScriptJob(tmp_path, train_curriculum)
+    job.run_groups(kill_steps=(6,), max_epochs=2)
+    assert job.run_groups(max_epochs=3) == [job.run_plain(max_epochs=3)]
+
+
+def test_job_that_has_saved_no_datamodule_state_resumes(tmp_path):
+    job = ScriptJob(tmp_path, train_curriculum)
+    assert job.run_groups(max_epochs=1, has_state=False) == [[4, 1]]
+    assert job.run_groups(max_epochs=2) == [[4 + 12 + 13 + 14 + 15, 16]]
