@@ -99,6 +99,7 @@ def _check_epoch_changes(evidence: Evidence) -> None:
             and previous.record.schedule.quarantined == epoch.record.schedule.quarantined
             and previous.record.schedule.shares == epoch.record.schedule.shares
             and previous.record.job.inputs == epoch.record.job.inputs
+            and previous.record.job.store == epoch.record.job.store
             and epoch.number not in evidence.admitting_epochs
             and previous.number not in evidence.faulted_epochs
             and not (previous.adopted and epoch.first_step <= previous.adopted.step)

@@ -64,6 +64,7 @@ class Job(Record, frozen=True):
     generation: int = 0
     fork: Fork | None = None
     inputs: dict[str, str] = msgspec.field(default_factory=dict)
+    store: dict[str, object] | None = None
 
 
 class FailedBatch(Record, frozen=True):
