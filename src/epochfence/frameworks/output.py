@@ -359,8 +359,8 @@ class OutputWriter:
         if (content := output.directory / "content").exists():
             files.mkdir(exist_ok=True)
             content.rename(files / path.name)
-        if record and not record.is_removed and self._is_abandoned(path, record):
-            # After a restored backup, the job has no other copy of the abandoned step.
+        if record and not record.is_removed:
+            # After a restored backup, which may have a new id, no other copy of that step exists.
             backup = output.directory.with_name(f"{uuid4().hex}.replaced")
             link_replaced_files(files, path.parent, backup)
             logger.warning(
