@@ -114,7 +114,15 @@ def test_interrupted_rollback_is_followed_or_named(killed_job, caplog, has_log):
 def test_directories_that_are_older_than_the_log_need_allow_older(killed_job):
     value = records.StepValue(60, ("0" * 32,), ("1" * 32,))
     killed_job.write_log(killed_job.epoch, CommitRecord(value, 1, 0, value.snapshot))
-    with pytest.raises(StorageError, match=r"log has saved step 60, but .* end at step 5"):
+    with pytest.raises(StorageError, match=r"job has saved step 60, but .* end at step 5"):
+        killed_job.export_step()
+    assert killed_job.export_step(allow_older=True).step == 2
+
+
+def test_directories_that_were_released_at_a_later_step_need_allow_older(killed_job):
+    file = RecordFile(killed_job.paths[0] / "progress", ProgressRecord)
+    file.write(replace(file.load(), released_step=60))
+    with pytest.raises(StorageError, match=r"job has saved step 60, but .* end at step 5"):
         killed_job.export_step()
     assert killed_job.export_step(allow_older=True).step == 2
 

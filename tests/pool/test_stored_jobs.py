@@ -1,6 +1,7 @@
 """A machine without a position still shows that a job exists, and keeps that job's stripes."""
 
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
 from scenarios.runner import ScenarioRunner
 
 from epochfence.protocol.service_messages import Recover
@@ -12,7 +13,7 @@ from epochfence.testing.simulator.pool.runner import cut_power, start_everything
 from epochfence.testing.simulator.world import World
 
 
-def start_empty_machines_before_the_spare():
+def start_empty_machines_before_the_spare(delay_seconds=0.0):
     """Return the job after a power loss that has destroyed the service's disk."""
     job = PoolJob(World(0, None), QuorumSettings(3, 2), 1, 1)
     for _ in range(4):
@@ -29,6 +30,10 @@ def start_empty_machines_before_the_spare():
     start_everything(job, 0.0, job.machines[4:])
     while not any(job.iter_members()):
         job.world.run_until(job.world.now + 0.001)
+    if delay_seconds:
+        job.invariants.permit_history_loss()
+        job.reductions.clear()
+        job.world.run_until(job.world.now + delay_seconds)
     job.boot_machine(spare)
     return job, originals
 
@@ -51,6 +56,13 @@ def test_no_new_job_starts_beside_a_spare_of_a_stored_one(remedy):
         start_everything(job, 1.0, originals)
         wait_for_groups(job, 3)
     assert (job.invariants.last_epoch.job.job_id == epoch.job.job_id) == (remedy == "machines")
+
+
+@parametrize_trigger("delay_seconds", 0.0, 5.0, "the reports equal those of a first start")
+def test_no_new_job_starts_before_the_old_machines_return(delay_seconds):
+    job, _ = start_empty_machines_before_the_spare(delay_seconds)
+    job.world.run_until(job.world.now + (0 if delay_seconds else 10))
+    check_promise(job.get_active_service().machine.state.epoch is None)
 
 
 def test_service_without_its_members_permits_no_deletion():

@@ -198,6 +198,24 @@ def test_seeds_with_file_copies_keep_every_promise(seed_offset):
     assert not [(result.seed, result.failure) for result in results if result.failure]
 
 
+@pytest.mark.parametrize(
+    ("copies", "has_new_id"), [("0,1,2,3,4", True), ("0,1,2", True), ("0,1", False)]
+)
+def test_job_gets_a_new_id_on_min_replicas_copies(copies, has_new_id):
+    runner = start_job(5, 3)
+    original = runner.job.invariants.last_epoch.job
+    runner.run_script(f"""
+        power-off A,0,1,2,3,4
+        mark-copied {copies}
+        start A,0,1,2,3,4
+        save-steps A 0,1,2,3,4
+    """)
+    job = runner.job.invariants.last_epoch.job
+    assert (job.full_id != original.full_id) == has_new_id
+    runner.run_script("power-off A,0,1,2,3,4\nstart A,0,1,2,3,4\nsave-steps A 0,1,2,3,4")
+    assert runner.job.invariants.last_epoch.job.full_id == job.full_id
+
+
 def test_copies_need_a_force_if_one_of_them_is_older_than_the_others():
     start_job(3, 2).run_script("""
         copy-disk 2

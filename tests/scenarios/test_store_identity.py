@@ -96,6 +96,21 @@ def test_disks_that_are_one_step_old_do_not_repeat_the_sealed_step():
     assert runner.job.invariants.last_epoch.base_commit.value == sealed.commit.value
 
 
+def test_old_disks_learn_the_step_of_a_finished_job_that_resumes_from_its_upload():
+    runner, _ = start_job(options="final_step=20")
+    runner.run_script("wait A upload.is_sealed=True\nsleep 5")
+    copy_disks(runner)
+    runner.job.final_step = 30
+    restart_job(runner)
+    runner.run_script("wait A upload.step=30 upload.is_sealed=True\nsleep 5")
+    restore_disks(runner)
+    for members in runner.job.members:
+        members[0].has_exited_cleanly = False
+    runner.run_script("start A,0,1,2\nsleep 10")
+    records = [disks[0].progress for disks in runner.job.disks]
+    assert {(each.commit.value.step, each.released_step) for each in records} == {(20, 30)}
+
+
 def restore_backup_from_before_the_store(**options):
     runner = ScenarioRunner(seed=0)
     runner.run_script("job group_count=3 min_replicas=2\nstart A,0,1,2\nsave-steps A 0,1,2 5")

@@ -1,6 +1,9 @@
 """Uploads outlast a corrupt or absent index, and no new job takes such a store for an empty one."""
 
+from contextlib import suppress
+
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
 from jobs.support import wait_for_result
 from msgspec.structs import replace
 from scenarios.scripted_job import COMMIT, create_epoch, create_value
@@ -81,6 +84,13 @@ def test_directory_without_its_parent_is_no_empty_store(tmp_path):
         with pytest.raises(StoreError, match="mount/jobs does not exist; mount its file system"):
             call(store)
     assert not list(tmp_path.iterdir())
+
+
+@parametrize_trigger("path", "jobs/run-1", "run-1", "a mount point is an empty directory")
+def test_absent_mount_is_no_empty_store(tmp_path, path):
+    store = open_store(f"file://{tmp_path}/{path}", 60)
+    with suppress(StoreError):
+        check_promise(store_index.read_index(store) is not None)
 
 
 @pytest.mark.parametrize("has_records", [True, False])

@@ -633,9 +633,10 @@ def _create_disk_error(
     jobs: list[StoppedJob], has_apply_update: bool, reason: str
 ) -> EpochfenceError:
     job, stored = jobs[0], jobs[-1]
-    if job.value.step > (stored.optional_value or stored.value).step:
+    saved_step = max(job.value.step, job.released_step)
+    if saved_step > (stored.optional_value or stored.value).step:
         return StorageError(
-            f"a service's log has saved step {job.value.step}, but the members' directories end at "
+            f"the job has saved step {saved_step}, but the members' directories end at "
             f"step {stored.value.step}; export the job's upload (--checkpoint-url), pass its "
             "current directories, or accept their last checkpoint (--allow-older)"
         )
@@ -674,10 +675,12 @@ def export_from_disks(
         # A resume drops a step that some disks refute, unless the others hold all its parts.
         values = [job.optional_value, job.value]
         values += [commit.value] if commit and job.is_value_disputed else []
+        values = [value for value in values if value and value.step >= job.released_step]
         views = [each for each in jobs if each.epoch.job.full_id == job.epoch.job.full_id]
         sources = [s for v in filter(None, values) for s in _list_sources(views, v, apply_update)]
         if allow_older:
             sources += (source for each in jobs for source in _list_older_sources(each))
+        reason = ""
         for source in sources:
             try:
                 info = _write_from_disks(source, output, is_weights_only=is_weights_only)

@@ -63,6 +63,8 @@ class StoppedJob:
     is_value_disputed: bool = False
     """A resume would drop the step of `value` if the absent directories were lost."""
     warnings: tuple[str, ...] = ()
+    released_step: int = NO_STEP
+    """The highest saved step at which a group that knows `epoch` has left the job."""
 
     def list_older_checkpoints(self) -> list[Snapshot]:
         """Return the recorded checkpoints below `value`, newest first."""
@@ -255,6 +257,12 @@ def _create_job(
     else:
         return None
     memberships = (report.membership for report in reports.values())
+    # After a later epoch, a rollback or a force may have abandoned that step.
+    released_steps = (
+        report.progress.released_step
+        for report in reports.values()
+        if report.membership.epoch and report.membership.epoch.order == epoch.order
+    )
     return StoppedJob(
         epoch,
         (head.revision or epoch).schedule,
@@ -266,6 +274,7 @@ def _create_job(
         optional_value,
         is_disputed,
         _list_warnings(head, disks),
+        max(released_steps, default=NO_STEP),
     )
 
 

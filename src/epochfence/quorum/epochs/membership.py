@@ -21,7 +21,7 @@ from epochfence.quorum.epochs.removal import require_epoch_change, send_exclusio
 from epochfence.quorum.epochs.resizing import can_resize, resize_job
 from epochfence.quorum.epochs.scheduling import plan_next_schedule
 from epochfence.quorum.failover import ancestry
-from epochfence.quorum.failover.recovery import review_job_id
+from epochfence.quorum.failover.recovery import review_copied_disks, review_job_id
 from epochfence.quorum.lifecycle.departures import remove_at_head
 from epochfence.quorum.replication import checkpoints, restore_points, transfers
 from epochfence.quorum.state import Counter, Group, JobState, format_groups
@@ -217,6 +217,7 @@ def _propose_epoch(state: JobState) -> None:
         return
     if not state.recovery.is_exclusive:
         review_job_id(state)
+    review_copied_disks(state)
     record = _create_record(state, groups, resize)
     if resize:
         state.history.record_resize_proposal(record)

@@ -331,6 +331,28 @@ def review_job_id(state: JobState) -> None:
         state.change.add_cause("too few disks remember the start of the job")
 
 
+def review_copied_disks(state: JobState) -> None:
+    """Give a job a new id before it continues on copies whose originals could form an epoch.
+
+    Such a job may have been moved, or restored from a backup. Only the latter repeats steps, but
+    the reports of both are equal.
+    """
+    epoch, job, reports = state.epoch, state.job, state.recovery.reports
+    if epoch is None or job is None or job.id_offset != epoch.job.id_offset or state.get_members():
+        return
+    copies = [g for g, r in reports.items() if r.has_copied_files and not r.has_current_disk]
+    if len(copies) >= epoch.job.min_replicas:
+        state.history.configure_job(job := assign_new_id(state, job))
+        text = (
+            f"job {epoch.job.full_id} continues as job {job.full_id} from saved step "
+            f"{state.saved_step}, since the data directories of {format_groups(copies)} are "
+            "copies; any later step of their originals is abandoned"
+        )
+        state.change.add_cause("the data directories are copies")
+        state.add_incident("forced_recovery", text, delays_step=False)
+        state.add_notice(text, is_warning=True)
+
+
 def _delay_cold_start(state: JobState, epoch: EpochRecord | None, reporters: set[int]) -> bool:
     """Return whether to wait for the absent groups although `reporters` are a proof.
 

@@ -78,8 +78,13 @@ def check_file_restore(job: Job) -> None:
     _power_off_job(job, groups)
     for group in groups:
         job.disks[group][0].is_copy = True
-    forced_count = job.operator.forced_recovery_count
+    forced_count, original = job.operator.forced_recovery_count, job.invariants.last_epoch
+    # A simulated launcher outlives this power loss, and vouches for its members' disks.
+    unverified_count = 0 if job.has_launchers else len(groups)
     save_steps(job, groups, len(job.invariants.epochs) + 1)
+    job_ids = {epoch.job.full_id for epoch in (original, job.invariants.last_epoch) if epoch}
+    has_required_id = (len(job_ids) == 2) == (unverified_count >= size.min_replicas)
+    require(has_required_id, "P1", f"{unverified_count} copies continue under the ids {job_ids}")
     require(job.operator.forced_recovery_count == forced_count, "P5", "a copied job needs a force")
 
     backups = {group: [disk.copy_disk() for disk in job.disks[group]] for group in groups}
