@@ -1,4 +1,4 @@
-"""Times what the comparison of module attributes adds to a step, on a Llama model's modules."""
+"""Times what the check of module attributes adds to a step, on a Llama model's modules."""
 
 import argparse
 import statistics
@@ -7,18 +7,22 @@ import time
 import torch
 import transformers
 
-from epochfence.torch.checks.attribute_trials import AttributeTrials
+from epochfence.torch.checks.module_state import ModuleStateGuard
+from epochfence.torch.checks.variables import SavedObjects
 
 
 def measure_seconds(model: torch.nn.Module, changed_modules: list[torch.nn.Module]) -> float:
-    trials = AttributeTrials(model, dict, None, has_partial_warmups=False)
-    durations = []
-    for index in range(200):
+    guard = ModuleStateGuard(model, SavedObjects(model.parameters()), ())
+    durations, statuses = [], dict[str, str]()
+    for index in range(1, 200):
+        start_time = time.thread_time()
+        guard.begin_step(index, statuses, is_warmup=False, is_inside_loop=True)
         for module in changed_modules:
             vars(module)["mean"] = 1 / (index + 3)
-        start_time = time.perf_counter()
-        trials.finish_step(is_contributed=True)
-        durations.append(time.perf_counter() - start_time)
+        guard.finish_computation(is_contributed=True)
+        statuses = guard.create_statuses()
+        durations.append(time.thread_time() - start_time)
+    guard.recorder.close()
     return statistics.median(durations)
 
 
@@ -30,9 +34,11 @@ def main() -> None:
     )
     model = transformers.LlamaForCausalLM(configuration)
     print(f"{len(list(model.modules()))} modules")
-    for changed_modules in ([], [model], list(model.model.layers)):
+    for changed_modules in ([], [model], list(model.model.layers), list(model.modules())):
         seconds = measure_seconds(model, changed_modules)
         print(f"{len(changed_modules)} attributes change in each step: {seconds * 1e3:.3f} ms")
+    model.register_buffer("table", torch.zeros(16 << 20), persistent=False)
+    print(f"with a buffer of 64 MiB: {measure_seconds(model, []) * 1e3:.3f} ms")
 
 
 if __name__ == "__main__":

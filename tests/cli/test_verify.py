@@ -29,7 +29,8 @@ with Replica(state, apply_update, data_dir="production", warmup_check=warmup_che
     [
         ("--groups 3 --kill-after 2 --kill-after 5", "1 / step.index", 10**6, 0, "0 to 20 are"),
         ("", "1", 6, 0, "0 to 6 are identical with and without a kill after step 3"),
-        ("", "1 / count", 100, 9, "the resume after step 7 was refused"),
+        ("", "1 / count", 100, 9, "the uninterrupted job was refused"),
+        ("", "1 / count ** (step.index > 1)", 100, 9, "the resume after step 7 was refused"),
         ("", "1 / count  # unchecked", 100, 9, "step 8 differs in 1 of 2 tensors: weights\n"),
         (
             "--group-size 2",
@@ -40,7 +41,7 @@ with Replica(state, apply_update, data_dir="production", warmup_check=warmup_che
         ),
         ("", "np.random.random()", 100, 10, "step 1 differs"),
         ("", "np.random.random() * (step.index > 9)", 100, 10, "step 10 differs"),
-        ("", "1 / (count == step.index)", 100, 8, "resumed job failed before it saved step 8"),
+        ("", "1 / (count >= step.index)", 100, 8, "resumed job failed before it saved step 8"),
         ("", "1", 1, 2, "ended after 1 saved steps"),
         ("--kill-after 20", "1", 100, 2, "must be less than --steps=20"),
         ("--timeout 1", "__import__('time').sleep(100)", 100, 7, "within --timeout=1 s"),
@@ -107,7 +108,7 @@ with Replica(model, optimizer, scheduler, state={"values": values}) as replica:
     ("statement", "initialization", "exit_code", "expected_text"),
     [
         ("values['count'] += 1", "unseeded", 0, "0 to 6 are identical"),
-        ("model.temperature *= 0.9", "seeded", 9, "the resume after step 3 was refused"),
+        ("model.temperature *= 0.9", "seeded", 9, "the uninterrupted job was refused"),
         ("model.temperature *= 1 - 0.1 * (step.index == 2)", "seeded", 9, "is 0.9 in the job"),
         ("model[1].training &= step.index != 2", "seeded", 9, "step 4 differs"),
         ("values['count'] = count", "unseeded", 9, "tensors: state['values']\n"),

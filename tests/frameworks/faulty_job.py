@@ -11,6 +11,7 @@ from contextlib import ExitStack
 
 import torch
 from frameworks import programs
+from jobs.support import hide_variables
 
 from epochfence.testing.cluster import Cluster
 
@@ -51,7 +52,7 @@ class FaultyRun(programs.Run):
                 next(model.parameters()).data += self.group + 1
 
         optimizer = super().create_optimizer(model)
-        optimizer.register_step_post_hook(corrupt_update)
+        optimizer.register_step_post_hook(hide_variables(corrupt_update))
         return optimizer
 
 

@@ -17,6 +17,7 @@ from pathlib import Path
 import pytest
 import torch
 from frameworks.faulty_job import PRELOADED_MODULES
+from jobs.support import hide_variables
 from torch.optim.optimizer import register_optimizer_step_post_hook
 
 from epochfence.member.settings import load_settings
@@ -56,7 +57,7 @@ def roll_back_during_update(weight, step_index):
                 time.sleep(0.02)
 
     commands = []
-    register_optimizer_step_post_hook(request_rollback)
+    register_optimizer_step_post_hook(hide_variables(request_rollback))
 
 
 @dataclass

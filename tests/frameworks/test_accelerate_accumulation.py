@@ -77,4 +77,4 @@ def count_sync_flags(script, loop_kind):
 def test_sync_gradients_is_true_once_in_each_step(tmp_path, loop_kind):
     job = ScriptJob(tmp_path, count_sync_flags)
     ((sync_count, step_count),) = job.run_groups(loop_kind=loop_kind)
-    assert sync_count == step_count == 4
+    assert (sync_count, step_count) == (2 + 4, 4)  # Two warm-ups check the new job.

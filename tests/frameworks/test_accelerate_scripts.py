@@ -137,7 +137,8 @@ def evaluate_inside_steps(script):
 
 
 def test_evaluation_inside_a_step_uses_the_saved_buffers(tmp_path):
-    expected = [0, 0, 2, 2, 4, 4, 6, 6, 8, 8]
+    repetitions = [1, 2] * 2  # The restarts of step 1 evaluate no saved step.
+    expected = [0, 0, *repetitions, 2, 2, 4, 4, 6, 6, 8, 8]
     assert ScriptJob(tmp_path, evaluate_inside_steps).run_groups() == [expected]
 
 
@@ -469,7 +470,8 @@ def gather_after_evaluation(script):
 
 
 def test_objects_of_an_evaluation_inside_an_epoch_are_gathered(tmp_path):
-    assert ScriptJob(tmp_path, gather_after_evaluation).run_groups() == [[["0", "1"]] * 2]
+    expected = [["0", "1"]] * (2 + 2)  # Two warm-ups check the new job.
+    assert ScriptJob(tmp_path, gather_after_evaluation).run_groups() == [expected]
 
 
 def use_loaders(script):
@@ -678,7 +680,8 @@ def read_gradients_after_step(script):
 
 def test_gradients_are_readable_until_zero_grad(tmp_path):
     job = ScriptJob(tmp_path, read_gradients_after_step)
-    assert job.run_groups() == [job.run_plain()]
+    gradients, factors = job.run_plain()
+    assert job.run_groups() == [[[[0, 0], *gradients], factors]]  # A warm-up exposes zeros.
 
 
 def train_with_two_losses(script):

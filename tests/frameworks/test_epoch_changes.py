@@ -61,4 +61,5 @@ def train_transformers(script):
 
 @pytest.mark.parametrize("function", [train_accelerate, train_lightning, train_transformers])
 def test_workers_get_the_dataset_of_each_epoch(tmp_path, function):
-    assert ScriptJob(tmp_path, function).run_groups() == [[0, 0, 0, 1, 1, 1]]
+    warmups = [0, 0]
+    assert ScriptJob(tmp_path, function).run_groups() == [[*warmups, 0, 0, 0, 1, 1, 1]]

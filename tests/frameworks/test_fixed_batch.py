@@ -155,7 +155,8 @@ def keep_entries_of_a_batch(script):
 
 
 def test_callback_that_keeps_entries_of_another_batch_is_refused(tmp_path):
-    assert ScriptJob(tmp_path, keep_entries_of_a_batch, batches_per_step=2).run_groups() == [None]
+    job = ScriptJob(tmp_path, keep_entries_of_a_batch, batches_per_step=2)
+    assert job.run_groups(restart_limit=1) == [None]  # The restart skips it in its warm-ups.
 
 
 def break_on_count(script, checks_sync):

@@ -72,6 +72,19 @@ def test_restart_with_the_warmup_check_restores_an_empty_state(tmp_path):
     assert results == [{"count": 5}]
 
 
+def record_batch_starts(script):
+    class StartCallback(EntryCallback):
+        on_train_batch_start = EntryCallback.on_train_batch_end
+        on_train_batch_end = lightning.Callback.on_train_batch_end
+
+    return fit_callback(script, StartCallback({}, lambda e, i: e.update({str(i): i}), True))
+
+
+def test_new_job_skips_the_callback_whose_entry_its_check_has_added(tmp_path):
+    job = ScriptJob(tmp_path, record_batch_starts)
+    assert job.run_groups(restart_limit=1) == [job.run_plain()]
+
+
 def count_epoch_starts(script):
     class EpochCallback(EntryCallback):
         on_train_batch_end = lightning.Callback.on_train_batch_end

@@ -151,7 +151,8 @@ def test_trigger_stops_the_job_on_its_step(prepared, cluster):  # noqa: F811
             accelerator.backward(model(batch).sum())
             norm = accelerator.clip_grad_norm_(model.parameters(), 1)
             optimizer.step()
-            assert norm.item() == pytest.approx(3**0.5)
+            if accelerator.completed_steps:  # Two warm-ups precede the first step.
+                assert norm.item() == pytest.approx(3**0.5)
             if accelerator.completed_steps == 6:
                 accelerator.set_trigger()
             if accelerator.check_trigger():

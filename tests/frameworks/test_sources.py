@@ -52,6 +52,8 @@ def test_subclass_of_a_trainer_gets_each_sample_once_per_epoch(tmp_path, kind):
     RecordingTrainer(
         programs.Run(tmp_path).create_model(), arguments, train_dataset=dataset
     ).train()
+    assert samples[:6] == samples[6:12] == samples[12:18]  # Two warm-ups check the new job.
+    del samples[:12]
     assert sorted(samples[:24]) == sorted(samples[24:]) == list(range(24))
     assert (samples[:24] == samples[24:]) == (kind == "stream")
     assert list_logged_steps(tmp_path, "train/loss") == [4, 8]
@@ -83,6 +85,7 @@ def test_all_reduce_overlaps_the_backward_pass_under_the_launcher(tmp_path, monk
     variables |= {"RANK": 0, "LOCAL_RANK": 0, "WORLD_SIZE": 1, "GLOO_SOCKET_IFNAME": "lo"}
     for name, value in variables.items():
         monkeypatch.setenv(name, str(value))
+    monkeypatch.setattr("epochfence.torch.backward.streaming.MIN_PART_BYTES", 0)
     parts, submit_part = [], Replica.submit_partial_gradients
     monkeypatch.setattr(
         Replica, "submit_partial_gradients", lambda *values: parts.append(submit_part(*values))
@@ -92,4 +95,4 @@ def test_all_reduce_overlaps_the_backward_pass_under_the_launcher(tmp_path, monk
     finally:
         if torch.distributed.is_initialized():
             torch.distributed.destroy_process_group()
-    assert len(parts) == 15 * 3  # The steps, and the matrices of the MLP.
+    assert len(parts) == (2 + 15) * 3  # The warm-ups, the steps, and the matrices of the MLP.

@@ -31,7 +31,8 @@ def test_lightning_hooks_get_all_batches_of_the_training_loader(tmp_path):
     programs.train_lightning(run, ReadingModule)
     expected = [batch["labels"].tolist() for batch in run.create_loaders()[0]]
     assert passes == [expected] * 4
-    assert trained == expected * 2
+    warmups = expected[:1] * 2  # A step's last batch ends only once.
+    assert trained == warmups + expected * 2
 
 
 def test_lightning_refuses_a_replaced_optimizer(tmp_path):
@@ -221,7 +222,8 @@ def test_trainer_trains_on_a_list_of_batches_in_order(tmp_path):
 
     arguments = programs.transformers.TrainingArguments(str(tmp_path), max_steps=3, use_cpu=True)
     ListTrainer(run.create_model(), arguments).train()
-    assert trained == [batch["labels"].tolist() for batch in batches[:3]]
+    warmups = batches[:1] * 2
+    assert trained == [batch["labels"].tolist() for batch in warmups + batches[:3]]
 
 
 def test_restored_values_need_no_batch_size():

@@ -315,7 +315,8 @@ def evaluate_in_callback(script):
 
 
 def test_evaluation_in_a_callback_uses_the_saved_step(tmp_path):
-    assert ScriptJob(tmp_path, evaluate_in_callback).run_groups() == [pytest.approx([*range(5)])]
+    expected = [0, 0, *range(5)]  # Two warm-ups check the new job.
+    assert ScriptJob(tmp_path, evaluate_in_callback).run_groups() == [pytest.approx(expected)]
 
 
 def evaluate_undone_step(script):

@@ -1,14 +1,21 @@
-"""The warm-up check refuses a resume of a framework's program whose steps change an attribute."""
+"""A framework's program is refused if its steps depend on undeclared state, and only then."""
 
 import pytest
 import torch
 import transformers
-from frameworks import test_accelerate_scripts, test_lightning_scripts, test_trainer_scripts
+from frameworks import (
+    programs,
+    test_accelerate_scripts,
+    test_lightning_scripts,
+    test_trainer_scripts,
+)
 from frameworks.script_job import ScriptJob
 from lightning.pytorch.callbacks import LambdaCallback
 
-from epochfence.errors import ProgramRefusedError
+from epochfence.errors import ConfigurationError, ProgramRefusedError
 from epochfence.torch import Replica
+from epochfence.torch.checks.module_scan import ModuleScanner
+from epochfence.torch.checks.variables import SavedObjects
 
 
 def train_model(script, framework, step_count):
@@ -50,13 +57,13 @@ def train_with_accelerate(script):
     return training.weight
 
 
-def test_accelerate_resume_with_annealed_variable_is_refused(tmp_path):
+def test_accelerate_job_with_annealed_variable_is_refused(tmp_path):
     (result,) = ScriptJob(tmp_path, train_with_accelerate).run_groups(kill_steps=(3,))
     assert "undeclared state" in result
 
 
 @pytest.mark.parametrize("framework", ["lightning", "transformers"])
-def test_resume_with_annealed_attribute_is_refused(tmp_path, framework):
+def test_job_with_annealed_attribute_is_refused(tmp_path, framework):
     job = ScriptJob(tmp_path, train_model)
     (result,) = job.run_groups(kill_steps=(3,), framework=framework, step_count=8)
     assert "undeclared state" in result
@@ -91,7 +98,7 @@ def set_temperature_in_callback(script, framework, is_derived):
             trainer = test_trainer_scripts.create_trainer(script, model, max_steps=8)
             trainer.add_callback(TrainerCallback)
             trainer.train()
-    except ProgramRefusedError as error:
+    except ConfigurationError as error:
         return str(error)
     return model.weight.item()
 
@@ -105,7 +112,118 @@ def test_callback_must_assign_an_attribute_in_every_step(tmp_path, framework, is
     if is_derived:
         assert result == job.run_plain(**keywords)
     else:
-        assert "model.temperature is 0.5 in the job" in result and "best_score" not in result
+        assert "has changed model.temperature, which" in result
+
+
+def run_framework(script, framework, hooks, derived_attributes=()):
+    """Return the final weight, or the message of the refusal."""
+    hooks, options = HOOKS[hooks], {"derived_attributes": derived_attributes}
+
+    def call_hook(name, *arguments):
+        return hooks.get(name, lambda *_: None)(model, *arguments)
+
+    def scale_gradient(gradient):
+        call_hook("batch")
+        return gradient * model.temperature
+
+    class TrainerCallback(transformers.TrainerCallback):
+        def on_epoch_begin(self, args, state, control, **_):
+            call_hook("epoch_start", state.global_step // 4)
+
+        def on_step_end(self, args, state, control, **_):
+            call_hook("step_end")
+
+        def on_epoch_end(self, args, state, control, **_):
+            call_hook("epoch_end")
+
+    if framework == "accelerate":
+        training = test_accelerate_scripts.Training(script, step_count=4, options=options)
+        model = training.model
+    elif framework == "lightning":
+        model = test_lightning_scripts.Module()
+    else:
+        model = test_trainer_scripts.Model()
+    model.temperature, model.count, model.outputs = 1.0, 0, []
+    model.weight.register_hook(scale_gradient)
+    try:
+        if framework == "accelerate":
+            for epoch in training.iter_epochs(3):
+                call_hook("epoch_start", epoch)
+                training.run_epoch(run_after_step=lambda _: call_hook("step_end"))
+                call_hook("epoch_end")
+        elif framework == "lightning":
+            callback = LambdaCallback(
+                on_train_epoch_start=lambda job, _: call_hook("epoch_start", job.current_epoch),
+                on_train_batch_end=lambda *_: call_hook("step_end"),
+                on_train_epoch_end=lambda *_: call_hook("epoch_end"),
+            )
+            keywords = {"options": options, "max_epochs": 3, "callbacks": [callback]}
+            test_lightning_scripts.fit_module(script, model, 4, **keywords)
+        else:
+            samples = ({"labels": 0.0},) * 4
+            keywords = {"num_train_epochs": 3, "load_best_model_at_end": False}
+            trainer = test_trainer_scripts.create_trainer(
+                script, model, samples, options, **keywords
+            )
+            trainer.add_callback(TrainerCallback)
+            trainer.train()
+    except (ConfigurationError, ProgramRefusedError) as error:
+        return str(error)
+    return model.weight.item()
+
+
+def assign_temperature(model, epoch):
+    model.temperature = 0.5 if epoch else 1.0
+
+
+def count_calls(model, *_):
+    model.count = model.count + 1
+
+
+def derive_temperature_from_count(model, *_):
+    count_calls(model)
+    model.temperature = 1 / model.count
+
+
+def report_outputs(model):
+    print(max(model.outputs, default=0))
+    model.outputs.clear()
+
+
+HOOKS = {
+    "schedule and statistics": {
+        "epoch_start": assign_temperature,
+        "batch": lambda model: (count_calls(model), model.outputs.append(1)),
+        "epoch_end": report_outputs,
+    },
+    "one epoch": {"epoch_start": lambda model, epoch: epoch == 1 and assign_temperature(model, 1)},
+    "counted steps": {"step_end": derive_temperature_from_count},
+}
+each_framework = pytest.mark.parametrize("framework", ["accelerate", "lightning", "transformers"])
+
+
+@each_framework
+def test_epoch_schedule_and_statistics_resume_inside_an_epoch(tmp_path, framework):
+    job = ScriptJob(tmp_path, run_framework)
+    keywords = {"framework": framework, "hooks": "schedule and statistics"}
+    assert job.run_groups(kill_steps=(4, 6), **keywords) == [job.run_plain(**keywords)] == [8.0]
+
+
+@each_framework
+@pytest.mark.parametrize("hooks", ["one epoch", "counted steps"])
+def test_hook_that_a_restart_does_not_repeat_is_refused(tmp_path, framework, hooks):
+    job = ScriptJob(tmp_path, run_framework)
+    (result,) = job.run_groups(framework=framework, hooks=hooks)
+    assert "undeclared state" in result
+
+
+@each_framework
+def test_declaration_reaches_the_replica(tmp_path, framework):
+    job, keywords = (
+        ScriptJob(tmp_path, run_framework),
+        {"framework": framework, "hooks": "one epoch"},
+    )
+    assert job.run_groups(derived_attributes=["model.temperature"], **keywords) == [8.0]
 
 
 def train_with_dynamic_rotary_table(script):
@@ -125,8 +243,8 @@ def train_with_dynamic_rotary_table(script):
     optimizer = torch.optim.SGD(model.parameters(), 0.01)
 
     def run_backward(step_index):
-        tokens = torch.arange(24 if step_index == 3 else 6)[None]
-        model(tokens, labels=tokens, output_hidden_states=step_index == 2).loss.backward()
+        tokens = torch.arange(24 if step_index in (2, 4) else 6)[None]
+        model(tokens, labels=tokens, output_hidden_states=step_index == 4).loss.backward()
 
     if script.group is None:
         for step_index in range(1, 6):
@@ -143,4 +261,13 @@ def train_with_dynamic_rotary_table(script):
 
 def test_resume_with_another_rotary_table_equals_the_plain_loop(tmp_path):
     job = ScriptJob(tmp_path, train_with_dynamic_rotary_table)
-    assert job.run_groups(kill_steps=(3,)) == [job.run_plain()]
+    assert job.run_groups(kill_steps=(4,)) == [job.run_plain()]
+
+
+def test_save_pretrained_makes_no_attribute_dirty(tmp_path):
+    model = programs.Run(tmp_path).create_model()
+    scanner = ModuleScanner(model, SavedObjects(model.parameters()))
+    model.save_pretrained(tmp_path)
+    assert model.config.architectures and not scanner.find_dirty_paths()
+    model.config.attention_dropout = 0.5
+    assert "model.config" in scanner.find_dirty_paths()

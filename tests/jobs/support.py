@@ -4,6 +4,7 @@ import json
 import random
 import socket
 import time
+import weakref
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -53,3 +54,13 @@ def iter_free_ports() -> Iterator[int]:
             with socket.socket() as probe:
                 probe.bind(("0.0.0.0", port))  # Also fails if another local address has the port.
             yield port
+
+
+_hidden_hooks: list[Callable[..., object]] = []
+
+
+def hide_variables(hook: Callable[..., object]) -> Callable[..., object]:
+    """Wrap a step hook that injects a fault, whose variables no replay probe may reset."""
+    _hidden_hooks.append(hook)
+    reference = weakref.ref(hook)
+    return lambda *arguments: reference()(*arguments)

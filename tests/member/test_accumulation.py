@@ -126,8 +126,11 @@ def test_abandoned_list_is_yielded_again_whole(replica):
 
 def test_wrong_calls_are_refused_and_change_no_update(replica):
     value = {"value": np.ones(2)}
-    for _ in replica.iter_steps(1, accumulate=True):
+    for step in replica.iter_steps(1, accumulate=True):
         replica.accumulate_gradients(value)
+        if step.is_warmup:  # It has one batch.
+            replica.submit_gradients()
+            continue
         with pytest.raises(RuntimeError, match="batch 1 of this step has no gradient"):
             replica.submit_gradients()
         with pytest.raises(ConfigurationError, match="only some batches"):

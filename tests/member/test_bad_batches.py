@@ -46,6 +46,29 @@ def test_job_goes_on_without_batches_that_are_never_finite(start_job, group_coun
     assert "batch 7 failed 3 times" in job.services[0].read_log()
 
 
+class CrashingTrainer(Trainer):
+    def compute_gradients(self, step):
+        assert step.batch_index != 0
+        return super().compute_gradients(step)
+
+
+@pytest.mark.parametrize("batches_per_step", [None, 4])
+def test_crash_on_the_first_batch_quarantines_only_that_batch(create_job, batches_per_step):
+    """The warm-ups that check a new job have no batch of which the job knows that it works."""
+
+    def restart_until_training(status):
+        for member in (member for member in job.get_all_members() if not member.is_running):
+            job.start(member)
+            member.is_exit_expected = True
+        return status.quarantined_batches and (status.saved_step or 0) > 3
+
+    options = {"batches_per_step": batches_per_step, "heartbeat_timeout": 30}
+    job = create_job(CrashingTrainer, group_count=2, min_replicas=2, service_options=options)
+    job.start(*job.services)
+    status = job.wait_until(restart_until_training, timeout=120)
+    assert [batch.batch_index for batch in status.quarantined_batches] == [0]
+
+
 def test_quarantine_survives_the_loss_of_the_service_disk_until_it_is_requeued(start_job):
     job = start_job(BadBatchTrainer)
     job.wait_until(lambda status: status.quarantined_batches)

@@ -59,7 +59,8 @@ def test_single_group_gets_consecutive_steps_and_batches(state):
             assert replica.predict_batch_indexes(step.index, 10) == expected
             replica.submit_gradients(GRADIENTS)
         assert state["weights"][0] == 3
-    assert steps == [(1, 0, 1, 0), (2, 1, 1, 1), (3, 2, 1, 2)]
+    warmups = [(1, 0, 1, 0)] * 2
+    assert steps == [*warmups, (1, 0, 1, 0), (2, 1, 1, 1), (3, 2, 1, 2)]
     assert [(s.index, s.epoch, s.batch_indexes) for s in saved_steps] == [
         (1, 1, {0: 0}),
         (2, 1, {0: 1}),
@@ -150,7 +151,8 @@ def test_calls_in_the_wrong_order_raise(state):
         with pytest.raises(ConfigurationError, match="final_step=-1"):
             replica.iter_steps(-1)
         steps = replica.iter_steps(2)
-        next(steps)
+        while next(steps).is_warmup:
+            replica.submit_gradients(GRADIENTS)
         with pytest.raises(RuntimeError, match="step 1 was not submitted"):
             next(steps)
         replica.submit_gradients(GRADIENTS)
@@ -228,7 +230,7 @@ def test_use_saved_state_before_the_first_step_yields_step_zero(state):
                 assert saved_index == state["weights"][0] == step.index - 1
             replica.submit_gradients(GRADIENTS)
             with replica.use_saved_state() as saved_index:
-                assert saved_index == state["weights"][0] == step.index
+                assert saved_index == state["weights"][0] == step.index - step.is_warmup
 
 
 def test_request_drain_raises_member_released_with_a_saved_state(state):

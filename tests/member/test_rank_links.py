@@ -52,5 +52,6 @@ def test_reset_connection_loses_no_message_and_removes_no_group(create_job):
     job.wait_for_success()
     assert len(job.get_events("reset")) == 2
     for rank in range(2):
-        assert [event.index for event in job.get_events("compute", rank=rank)] == [*range(1, 16)]
+        steps = [(event.index, event.is_warmup) for event in job.get_events("compute", rank=rank)]
+        assert steps == [(1, True), (1, True), *((index, False) for index in range(1, 16))]
     assert job.require_status().counters["removals"] == 0

@@ -40,7 +40,9 @@ def test_learner_warms_up_on_a_saved_step(start_job, group_size, compile_seconds
     first_saved = job.wait_for_event("saved", start_time, group=2)
     assert first_saved.batch_indexes.keys() == {"0", "1"}
     assert "2" in job.wait_for_event("saved", group=2, index=first_saved.index + 1).batch_indexes
-    assert len(job.get_events("compute", is_warmup=True)) == group_size
+    warmups = job.get_events("compute", is_warmup=True)
+    assert sum(event.index > 1 for event in warmups) == group_size
+    assert len(warmups) == group_size * (1 + 2 * len(job.all_groups))  # Two check the new job.
 
 
 def test_stalled_job_admits_a_learner_without_a_warmup(start_job):

@@ -8,8 +8,6 @@ from functools import cached_property
 
 import numpy as np
 import pytest
-from jobs.known_issues import check_promise, parametrize_trigger
-from jobs.support import wait_for_result
 from jobs.trainer import Trainer
 
 from epochfence.errors import EpochfenceError
@@ -20,6 +18,8 @@ from epochfence.transport.client import send_command
 class ScaledTrainer(Trainer):
     source = "step"
     factor = 1.0
+    first_scaled_step = 2
+    """A new job checks only step 1."""
     computation_count = contribution_count = 0
     generator = np.random.default_rng(0)
 
@@ -37,12 +37,12 @@ class ScaledTrainer(Trainer):
             "seeded_generator": 1 + self.generator.random(),
             "group_generator": 1 + self.group_generator.random(),
             "noise": 1 + np.random.default_rng().random(),
-            "later_noise": 1 + np.random.default_rng().random() * (step.index > 1),
             "first_computation": 1 + (self.computation_count == 1),
             "one_wrong_warmup": 1 + (step.is_warmup and self.computation_count == 1),
         }
         self.contribution_count += not step.is_warmup
-        scaled = np.full(3, self.factor ** (step.index > 1) / scales[self.source])
+        scale = scales[self.source] if step.index >= self.first_scaled_step else 1
+        scaled = np.full(3, self.factor ** (step.index > 1) / scale)
         is_last_rank = self.rank == self.replica.settings.group_size - 1
         self.replica.submit_partial_gradients({"scaled": scaled * is_last_rank})
         return super().compute_gradients(step)
@@ -87,21 +87,39 @@ def test_own_counter_is_refused_before_it_contributes(start_job, source, group_s
     assert restart_error in job.run_until_error(leader)
 
 
-@parametrize_trigger(
-    "source", "seeded_generator", "group_generator", "the members differ, as they do with noise"
-)
-def test_running_job_refuses_a_generator_that_is_seeded_once(start_job, source):
-    def has_contributed():
-        return job.get_events("compute", start_time, group=2, is_warmup=False)
+def run_until_group_errors(job):
+    """Start all members, and return the logs of the groups' leaders once none has contributed."""
+    for member in (members := job.get_all_members()):
+        job.start(member)
+        member.is_exit_expected = True
+    assert 0 not in job.wait_for_exit(*members)
+    assert not job.get_events("compute", is_warmup=False)
+    return [job.get_members(group)[0].read_log() for group in job.all_groups]
 
-    job = start_job(ScaledTrainer, source=source)
-    job.wait_for_more_steps()
-    job.remove_group(2)
-    start_time, (member,) = time.time(), job.get_members(2)
-    job.start(member)
-    member.is_exit_expected = True
-    wait_for_result(lambda: has_contributed() or "undeclared state" in member.read_log())
-    check_promise(not has_contributed())
+
+@pytest.mark.parametrize("group_size", [1, 2])
+def test_new_job_refuses_an_own_counter_before_step_1(create_job, group_size):
+    options = {"first_scaled_step": 1, "group_count": 1, "group_size": group_size}
+    job = create_job(ScaledTrainer, source="all_computations", **options)
+    job.start(*job.services)
+    (log,) = run_until_group_errors(job)
+    assert "ProgramRefusedError" in log and "has repeated step 1 with different results" in log
+
+
+@pytest.mark.parametrize("source", ["seeded_generator", "group_generator", "noise"])
+def test_new_job_tells_noise_from_a_generator_that_is_seeded_once(create_job, source):
+    job = create_job(ScaledTrainer, source=source, first_scaled_step=1, min_replicas=3)
+    job.start(*job.services)
+    assert all("RestartRequiredError" in log for log in run_until_group_errors(job))
+    if source == "noise":
+        job.start(*job.get_all_members())
+        job.wait_for_groups(job.all_groups)
+        job.wait_for_more_steps()
+        job.restart(*job.get_members(2))  # It needs no second restart.
+        job.wait_for_event("compute", time.time(), group=2, is_warmup=False)
+    else:
+        logs = run_until_group_errors(job)
+        assert all("ProgramRefusedError: the program has undeclared state" in log for log in logs)
 
 
 def test_stalled_job_refuses_an_own_counter(start_job):
@@ -119,7 +137,6 @@ def test_stalled_job_refuses_an_own_counter(start_job):
         ("step", [1]),
         ("group", [5]),
         ("noise", range(3, 12)),
-        ("later_noise", range(3, 12)),
         ("first_computation", [4]),
         ("one_wrong_warmup", [4]),
     ],

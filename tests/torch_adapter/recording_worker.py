@@ -12,6 +12,7 @@ from pathlib import Path
 
 import torch
 import torch.distributed as dist
+from jobs.support import hide_variables
 from torch import nn
 
 FINAL_STEP = 48
@@ -100,7 +101,7 @@ def run_member(directory, mode):
     model = core_model if mode == "plain" else parallelize_model(core_model, mode)
     group_size = 1 if mode == "plain" else 2
     optimizer, scheduler = create_optimizer(model)
-    optimizer.register_step_post_hook(observe_update)
+    optimizer.register_step_post_hook(hide_variables(observe_update))
     dataset = create_dataset()
     replica = Replica(
         model, optimizer, scheduler, max_grad_norm=MAX_GRAD_NORM, on_saved=record_saved_step

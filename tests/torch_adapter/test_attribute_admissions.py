@@ -1,133 +1,257 @@
 """Drives the attribute checks of several processes through exact sequences of steps."""
 
-from contextlib import suppress
+from contextlib import ExitStack
 from functools import partial
+from types import SimpleNamespace
 
+import numpy as np
 import pytest
 import torch
-from jobs.known_issues import check_promise, mark_known_issue
 from torch import nn
 
-from epochfence.errors import ProgramRefusedError, RestartRequiredError
+from epochfence.errors import ConfigurationError
 from epochfence.protocol.steps import Step
-from epochfence.torch.checks.attribute_record import ATTRIBUTES_KEY, store_record
-from epochfence.torch.checks.attribute_trials import AttributeTrials
+from epochfence.torch.checks.attribute_record import (
+    ATTRIBUTES_KEY,
+    decode_record,
+    pack_record,
+    store_record,
+)
+from epochfence.torch.checks.step_trials import StepSubmission, StepTrials
+from epochfence.torch.checks.variables import SavedObjects
+from epochfence.torch.parallel.rank_votes import RankVotes
+from epochfence.torch.training_state import TrainingState
+
+
+class ScaledWeight(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.weight, self.activation = nn.Parameter(torch.ones(())), nn.Identity()
+        self.scale, self.width, self.key, self.table, self.factors = 1.0, 1, None, None, [1.0]
+        self.count, self.history, self.generator = 0, [], np.random.default_rng(0)
+        self.register_buffer("mask", torch.ones(4), persistent=False)
+        self.register_buffer("bias", None, persistent=False)
+
+    def forward(self):
+        tensors = [each for each in (self.mask, self.table, self.bias) if each is not None]
+        scale = self.scale * self.width * self.factors[0] * (1 if self.training else 2)
+        return self.activation(self.weight * scale * sum(each.sum() for each in tensors))
 
 
 class Process:
-    """`prepare_step` gets the process, the step index and the batch index."""
+    """`run_step` gets the process, the step index and the batch index, and may return the loss."""
 
-    def __init__(self, program_values, prepare_step):
-        self.model, self.phase = nn.Identity(), None
-        self.model.scale, self.model.width, self.model.key, self.model.table = 1.0, 1, None, None
-        self.model.register_buffer("mask", torch.ones(4), persistent=False)
-        self.model.register_buffer("bias", None, persistent=False)
-        self._program_values, self._prepare_step = program_values, prepare_step
-        self.trials = AttributeTrials(
-            self.model, lambda: program_values, None, has_partial_warmups=False
+    def __init__(self, program_values, run_step, derived_attributes=()):
+        self.model, self.phase, self.trial_count = ScaledWeight(), None, 0
+        self._program_values, self._run_step = program_values, run_step
+        self._state = TrainingState(self.model, torch.optim.SGD(self.model.parameters()))
+        core = SimpleNamespace(
+            settings=SimpleNamespace(has_partial_warmups=False),
+            _stage=None,
+            _is_step_discarded=False,
+            _wait_for_outcome=lambda: None,
         )
+        saved, votes = (
+            SavedObjects(self._state.list_saved_objects()),
+            RankVotes(1, self.model, None),
+        )
+        self.trials = StepTrials(core, self._state, votes, saved, derived_attributes)
 
-    def compute_step(self, index, batch_index=0, *, is_warmup=False, is_trial=False):
-        step, model = Step(index, batch_index, is_warmup, 1, 0), self.model
-        try:
-            self.trials.begin_step(step, is_inside_loop=True, is_trial=is_trial)
-            self._prepare_step(self, index, batch_index)
-            tensors = [each for each in (model.mask, model.table, model.bias) if each is not None]
-            result = model.scale * model.width * sum(each.sum().item() for each in tensors)
-            record = self.trials.finish_step(is_contributed=not is_warmup)
-        except BaseException:
-            self.trials.close()
-            raise
+    def compute_step(self, index, batch_index=0, *, is_warmup=False):
+        """Return the submitted gradient."""
+        submission, step = None, Step(index, batch_index, is_warmup, 1, 0)
+        while submission is None:
+            self._state.auxiliary.program_values = dict(self._program_values)
+            self.trials.begin_step(step, is_discarded=is_warmup, is_inside_loop=True)
+            self.trial_count += self.trials.is_in_trial
+            loss = self._run_step(self, index, batch_index)
+            (loss if isinstance(loss, torch.Tensor) else self.model()).backward()
+            submission = self.trials.finish_step(
+                self._state.collect_contribution,
+                None,
+                lambda arrays: StepSubmission(arrays, None, None),
+            )
         if not is_warmup:
-            store_record({ATTRIBUTES_KEY: record}, self._program_values)
-        return result
+            store_record(submission.contribution, self._program_values)
+        return submission.contribution["gradient.weight"].item()
 
     def train_steps(self, first_index, last_index, batch_index=0):
-        return [self.compute_step(i, batch_index) for i in range(first_index, last_index + 1)][-1]
+        return [self.compute_step(i, batch_index) for i in range(first_index, last_index + 1)]
 
-    def plan_trials(self, index, batch_index=0):
-        for _ in range(2):
-            self._result = self.compute_step(index, batch_index, is_warmup=True)
-        return self.trials.plan_trials()
-
-    def check_and_train(self, index, batch_index=0):
-        if self.plan_trials(index, batch_index):
-            result = self.compute_step(index, batch_index, is_warmup=True, is_trial=True)
-            self.trials.finish_trial(() if result == self._result else ("gradient",))
-        return self.compute_step(index, batch_index)
+    def warm_up(self, index, batch_index=0, count=2):
+        for _ in range(count):
+            self.compute_step(index, batch_index, is_warmup=True)
+        return self
 
 
-def assign_scale_per_phase(process, index, _):
-    if process.phase != (phase := index // 5):
-        process.phase, process.model.scale = phase, 0.5 if phase == 1 else 1.0
+@pytest.fixture
+def create_process():
+    with ExitStack() as recorders:
+
+        def create(*arguments):
+            process = Process(*arguments)
+            recorders.callback(process.trials.guard.recorder.close)
+            return process
+
+        yield create
+    assert not any(isinstance(each, property) for each in vars(ScaledWeight).values())
 
 
-def fill_mask_per_phase(process, index, _):
-    if process.phase != (phase := index // 5):
-        process.phase = phase
-        process.model.mask.fill_(0.5 if phase == 1 else 1.0)
+def compute_plain_gradients(run_step, batch_indexes):
+    process, gradients = SimpleNamespace(model=ScaledWeight(), phase=None), []
+    for index, batch_index in enumerate(batch_indexes, 1):
+        loss = run_step(process, index, batch_index)
+        loss = loss if isinstance(loss, torch.Tensor) else process.model()
+        gradients.append(torch.autograd.grad(loss, process.model.weight)[0].item())
+    return gradients
 
 
-@pytest.mark.parametrize("prepare_step", [assign_scale_per_phase, fill_mask_per_phase])
-@pytest.mark.parametrize("saved_step", range(1, 12))
-def test_guarded_assignment_resumes_at_every_step(prepare_step, saved_step):
-    (first := Process(values := {}, prepare_step)).train_steps(1, saved_step)
-    actual = Process(values, prepare_step).check_and_train(saved_step + 1)
-    assert actual == first.compute_step(saved_step + 1)
-    assert "__setattr__" not in vars(nn.Identity)
+def change_in_step(change, changed_index, process, index, _):
+    if index == changed_index:
+        change(process.model)
 
 
-@pytest.mark.parametrize("prepare_step", [assign_scale_per_phase, fill_mask_per_phase])
-def test_guarded_assignment_restarts_only_if_a_rollback_repeats_its_step(prepare_step):
-    for last_index in range(2, 16):
-        for saved_step in range(1, last_index):
-            (process := Process(values := {}, prepare_step)).train_steps(1, saved_step)
-            saved_values, expected = dict(values), process.compute_step(saved_step + 1)
-            for index in range(saved_step + 2, last_index + 1):
-                process.compute_step(index)
-            values.clear()
-            values.update(saved_values)
-            try:
-                actual = process.check_and_train(saved_step + 1)
-            except RestartRequiredError:
-                assert (saved_step + 1) % 5 == 0
-                actual = Process(values, prepare_step).check_and_train(saved_step + 1)
-            assert actual == expected
+def change_after_forward(change, changed_index, process, index, _):
+    loss = process.model()
+    change_in_step(change, changed_index, process, index, _)
+    return loss
 
 
-def test_rollback_to_a_step_that_assigns_after_its_forward_pass_restarts():
-    def assign_late(process, index, _):
-        process.model.width = int(4 * process.model.scale)  # The forward pass reads `scale`.
-        if index == 5:
-            process.model.scale = 0.5
+CHANGES = {
+    "scale": lambda model: setattr(model, "scale", 0.5),
+    "width": lambda model: setattr(model, "width", 2),
+    "training": lambda model: setattr(model, "training", False),
+    "table": lambda model: setattr(model, "table", torch.ones(1000)),
+    "bias": lambda model: setattr(model, "bias", torch.ones(4)),
+    "mask": lambda model: model.mask.data.fill_(2) is None,
+    "factors": lambda model: model.factors.__setitem__(0, 0.5),
+    "activation": lambda model: setattr(model, "activation", nn.Tanh()),
+    "_forward_hooks": lambda model: model.register_forward_hook(lambda *values: values[2] * 2),
+}
 
-    (process := Process(values := {}, assign_late)).train_steps(1, 4)
-    saved_values = dict(values)
-    process.train_steps(5, 8)
+
+@pytest.mark.parametrize("name", CHANGES)
+@pytest.mark.parametrize("changed_index", [1, 3])
+@pytest.mark.parametrize("change_step", [change_in_step, change_after_forward])
+def test_change_in_one_step_gives_no_wrong_gradient(
+    create_process, name, changed_index, change_step
+):
+    """The job resumes after any step, and each process begins with two warm-ups."""
+    run_step = partial(change_step, CHANGES[name], changed_index)
+    expected = compute_plain_gradients(run_step, [0] * 6)
+    # A process that resumes just before the change takes it for an initialization.
+    for resumed_indexes in ([2], [3, 6], [4], [5]):
+        values, actual = {}, []
+        with pytest.raises(ConfigurationError, match=f"undeclared state.* model.{name}, which"):
+            for index in range(1, 7):
+                if index in (1, *resumed_indexes):
+                    process = create_process(values, run_step).warm_up(index)
+                actual.append(process.compute_step(index))
+        assert actual == expected[: len(actual)]
+
+
+def decay_in_one_step(process, index, _):
+    process.model.scale *= 0.5 if index == 2 else 1
+
+
+def initialize_and_change(process, index, _):
+    if process.phase is None or index == 2:
+        process.phase, process.model.scale = 0, 0.5 if index == 2 else 1.0
+
+
+@pytest.mark.parametrize("run_step", [decay_in_one_step, initialize_and_change])
+def test_assignment_of_the_initial_value_restores_no_change(create_process, run_step):
+    create_process(values := {}, run_step).warm_up(1).train_steps(1, 2)
+    with pytest.raises(ConfigurationError, match=r"model\.scale.*has missed that change"):
+        create_process(values, run_step).warm_up(3).compute_step(3)
+
+
+def draw_scale(process, *_):
+    process.model.scale = process.model.generator.uniform(1, 2)
+
+
+def average_mask(process, *_):
+    process.model.mask.data.copy_(process.model.mask * 0.9)
+
+
+def count_until_threshold(process, *_):
+    process.model.count += 1
+    process.model.scale = 1 + (process.model.count > 40)
+
+
+def initialize_from_batch(process, _, batch_index):
+    if process.model.table is None:
+        process.model.table = torch.full((4,), float(batch_index))
+
+
+@pytest.mark.parametrize(
+    "run_step", [draw_scale, average_mask, count_until_threshold, initialize_from_batch]
+)
+def test_dependence_is_refused_before_its_first_wrong_step(create_process, run_step):
+    expected, actual = compute_plain_gradients(run_step, range(1, 50)), []
+    process = create_process({}, run_step).warm_up(1, batch_index=1)
+    with pytest.raises(ConfigurationError, match="with the initial value, its result differs"):
+        for index in range(1, 50):
+            actual.append(process.compute_step(index, batch_index=index))
+    assert actual == expected[: len(actual)]
+
+
+def test_change_that_a_step_reads_through_an_alias_is_refused(create_process):
+    def scale_loss(process, index, _):
+        change_in_step(lambda model: setattr(model, "factor", 2), 2, process, index, _)
+        return process.model() * vars(process.model).get("factor", 1)
+
+    with pytest.raises(ConfigurationError, match=r"model\.factor.*its result differs"):
+        create_process({}, scale_loss).train_steps(1, 4)
+
+
+@pytest.mark.parametrize("name", ["scale", "width", "table", "training"])
+def test_paused_member_that_has_missed_a_change_is_refused(create_process, name):
+    run_step = partial(change_in_step, CHANGES[name], 5)
+    member, paused = (create_process(values, run_step) for values in [{}] * 2)
+    for index in (1, 2, 3):
+        member.compute_step(index)
+        paused.compute_step(index)
+    member.train_steps(4, 5)
+    with pytest.raises(ConfigurationError, match=f"model.{name}.*has missed that change"):
+        paused.compute_step(6)
+
+
+@pytest.mark.parametrize("name", CHANGES)
+@pytest.mark.parametrize("first_index", [1, 4])
+def test_rollback_before_a_change_is_refused(create_process, name, first_index):
+    process = create_process(values := {}, partial(change_in_step, CHANGES[name], 4))
+    process.train_steps(first_index, 4)
     values.clear()
-    values.update(saved_values)
-    with pytest.raises(RestartRequiredError, match=r"model\.scale is 1\.0 in the job"):
-        process.check_and_train(5)
+    with pytest.raises(ConfigurationError, match=f"model.{name}.*its result differs"):
+        process.warm_up(2).compute_step(2)
 
 
-def test_unchanged_product_is_no_derived_value():
-    def decay_scale(process, index, _):
-        process.model.scale *= 0.5 if index == 2 else 1
-
-    Process(values := {}, decay_scale).train_steps(1, 3)
-    with pytest.raises(ProgramRefusedError, match=r"model\.scale is 0\.5"):
-        Process(values, decay_scale).check_and_train(4)
+def assign_in_each_step(process, index, _):
+    process.model.scale = 0.5 if 5 <= index < 9 else 1.0
+    process.model.train(index < 4)
+    process.model.mask.data.fill_(1 + (index == 2))
+    process.model.bias = torch.full((4,), float(index))
 
 
-@mark_known_issue("the first warm-up assigns the attribute, as that of a correct program does")
-def test_change_after_a_lazy_initialization_is_refused():
-    def change_scale(process, index, _):
-        if process.phase is None or index == 2:
-            process.phase, process.model.scale = 0, 0.5 if index == 2 else 1.0
+def initialize_lazily(process, *_):
+    if process.phase is None:
+        process.phase, process.model.scale = 0, 0.5
 
-    expected = Process(values := {}, change_scale).train_steps(1, 3)
-    with suppress(ProgramRefusedError):
-        check_promise(Process(values, change_scale).check_and_train(4) == expected)
+
+def add_statistics(process, index, _):
+    process.model.count += 1
+    process.model.history.append(index)
+
+
+@pytest.mark.parametrize("run_step", [assign_in_each_step, initialize_lazily, add_statistics])
+def test_program_without_a_stale_read_resumes_without_a_trial(create_process, run_step):
+    values, actual = {}, []
+    for indexes in ([1], [2], [3, 4, 5], [6, 7, 8], [9], [10, 11]):
+        process = create_process(values, run_step).warm_up(indexes[0])
+        actual += map(process.compute_step, indexes)
+        assert process.trial_count == 0
+    assert actual == compute_plain_gradients(run_step, [0] * 11)
 
 
 def replace_table_per_batch(process, _, batch_index):
@@ -141,105 +265,94 @@ def fill_mask_per_batch(process, _, batch_index):
         process.model.mask.fill_(1 + batch_index)
 
 
-def assign_scale_per_batch(process, _, batch_index):
-    if process.phase != batch_index:
-        process.phase, process.model.scale = batch_index, 1 / (1 + batch_index)
+def assign_if_different(process, index, _):
+    if process.model.scale != (scale := 0.5 if index % 2 else 1.0):
+        process.model.scale = scale
 
 
-@pytest.mark.parametrize(
-    "prepare_step", [replace_table_per_batch, fill_mask_per_batch, assign_scale_per_batch]
-)
-@pytest.mark.parametrize("warmup_count", [1, 2])
-def test_learner_with_a_batch_cache_joins_after_missed_steps(prepare_step, warmup_count):
-    (member := Process(values := {}, prepare_step)).train_steps(1, 3, batch_index=1)
-    learner = Process(values, prepare_step)
-    for _ in range(warmup_count):
-        expected = learner.compute_step(4, batch_index=1, is_warmup=True)
-    member.train_steps(4, 6, batch_index=2)
-    assert learner.compute_step(7, batch_index=1) == expected
+def record_best_batch(process, _, batch_index):
+    process.model.count = max(process.model.count, batch_index)
 
 
-@pytest.mark.parametrize("prepare_step", [replace_table_per_batch, fill_mask_per_batch])
-def test_paused_member_with_a_batch_cache_continues(prepare_step):
-    (paused := Process(values := {}, prepare_step)).train_steps(1, 2)
-    expected = paused.train_steps(3, 5, batch_index=1)
-    Process(values, prepare_step).train_steps(6, 8, batch_index=2)
-    assert paused.compute_step(9, batch_index=1) == expected
+CACHES = [replace_table_per_batch, fill_mask_per_batch, assign_if_different, record_best_batch]
 
 
-def change_periodically(name, process, index, _):
-    process.model.call_count = getattr(process.model, "call_count", 0) + 1
-    if index % 4 == 0:
-        setattr(process.model, name, getattr(process.model, name) * 2)
+@pytest.mark.parametrize("run_step", CACHES)
+@pytest.mark.parametrize("warmup_count", [0, 1, 2])
+def test_process_with_a_cache_continues_after_missed_steps(create_process, run_step, warmup_count):
+    batch_indexes = [1, 1, 2, 0, 2, 1, 0, 3, 1, 1, 2, 0]
+    first, second = (create_process(values, run_step) for values in [{}] * 2)
+    actual = [first.compute_step(index, batch_indexes[index - 1]) for index in (1, 2, 3)]
+    second.warm_up(4, batch_index=3, count=warmup_count)
+    for index in range(4, 13):
+        process = second if index % 4 < 2 else first
+        actual.append(process.compute_step(index, batch_indexes[index - 1]))
+    assert actual == compute_plain_gradients(run_step, batch_indexes)
 
 
-@pytest.mark.parametrize(
-    "name",
-    ["scale", "mask", pytest.param("width", marks=mark_known_issue("it may be a cache key"))],
-)
-def test_paused_member_that_misses_a_second_change_is_restarted(name):
-    member, paused = (Process(values, partial(change_periodically, name)) for values in [{}] * 2)
-    for index in range(1, 7):
-        member.compute_step(index)
-        paused.compute_step(index)
-    expected = member.train_steps(7, 9)
-    with suppress(RestartRequiredError):
-        check_promise(paused.compute_step(10) == expected)
+def test_cache_that_each_step_has_refilled_resumes(create_process):
+    process = create_process(values := {}, fill_mask_per_batch)
+    for index in (1, 2, 3):
+        process.compute_step(index, batch_index=index)
+    assert create_process(values, fill_mask_per_batch).warm_up(4, 4).compute_step(4, 4) == 20
 
 
-def test_trial_with_another_batch_keeps_a_cache_consistent():
-    """An epoch change can give the planned trial another batch than its repetitions had."""
-    Process(values := {}, fill_mask_per_batch).train_steps(1, 3, batch_index=1)
-    process = Process(values, fill_mask_per_batch)
-    assert process.plan_trials(4, batch_index=0)
-    expected = process.compute_step(4, batch_index=2, is_warmup=True, is_trial=True)
-    assert process.check_and_train(4, batch_index=2) == expected == 12
+@pytest.mark.parametrize("run_step", CACHES)
+def test_cache_of_one_group_refuses_no_other_group(create_process, run_step):
+    first, second = (create_process(values, run_step) for values in [{}] * 2)
+    for index, batch_index in enumerate([0, 0, 1, 1, 2], 1):
+        assert second.compute_step(index) == compute_plain_gradients(run_step, [0] * index)[-1]
+        first.compute_step(index, batch_index)
 
 
-def assign_new_tensor(name, process, index, _):
-    if index == 3:
-        setattr(process.model, name, torch.full((1000,), 1.5))
+def test_each_value_of_a_cache_needs_two_trials(create_process):
+    process = create_process({}, replace_table_per_batch).warm_up(1)
+    for index in range(1, 30):
+        process.compute_step(index, batch_index=index % 3)
+    assert process.trial_count == 2 * 3
 
 
-@pytest.mark.parametrize("name", ["table", "bias"])
-@pytest.mark.parametrize("saved_step", [0, 1])
-def test_rollback_before_a_new_tensor_restarts_the_process(name, saved_step):
-    (process := Process(values := {}, partial(assign_new_tensor, name))).train_steps(1, 4)
-    values.clear()
-    with pytest.raises(RestartRequiredError, match=f"model.{name} is None in the job and a tensor"):
-        process.check_and_train(saved_step + 1)
+def test_trials_leave_no_change_and_cause_one_warning(create_process, caplog):
+    def log_statistics(process, index, _):
+        add_statistics(process, index, _)
+        process.model.mask.data.add_(0)
+        process.line = f"{process.model.count} {process.model.history[-1]}"
+
+    (process := create_process({}, log_statistics)).train_steps(1, 20)
+    assert (process.model.count, process.model.history) == (20, [*range(1, 21)])
+    assert process.trial_count == 19
+    (record,) = caplog.records
+    assert (
+        "model.count, model.history" in record.message and "derived_attributes=" in record.message
+    )
 
 
-def test_paused_member_that_misses_a_new_tensor_is_restarted():
-    def assign_table(process, index, _):
-        if index == 3:
-            process.model.table = torch.ones(4)
-
-    (paused := Process(values := {}, assign_table)).train_steps(1, 2)
-    Process(values, assign_table).train_steps(1, 4)
-    with pytest.raises(RestartRequiredError, match=r"model\.table is a tensor in the job and None"):
-        paused.compute_step(5)
+def test_declared_attribute_needs_no_trial_and_no_record(create_process):
+    process = create_process(values := {}, replace_table_per_batch, ["*.key", "model.table"])
+    for index in range(1, 5):
+        process.compute_step(index, batch_index=index)
+    assert process.trial_count == 0 and not values
 
 
-def test_rollback_keeps_a_cache_whose_tensor_is_not_recorded():
-    """Consecutive steps have replaced the table, so the record has only its key."""
-    process = Process(values := {}, replace_table_per_batch)
-    for index in (1, 2):
-        expected = process.compute_step(index, batch_index=index)
-    saved_values = dict(values)
-    process.train_steps(3, 5, batch_index=2)
-    values.update(saved_values)
-    assert process.check_and_train(3, batch_index=2) == expected
+def test_write_to_a_tensor_that_is_too_large_for_a_trial_is_refused(create_process, monkeypatch):
+    monkeypatch.setattr("epochfence.torch.checks.module_scan.MAX_COPY_BYTES", 8)
+    with pytest.raises(ConfigurationError, match=r"model\.mask.* too large .*derived_attributes="):
+        create_process({}, fill_mask_per_batch).train_steps(1, 2, batch_index=1)
 
 
-@mark_known_issue("the step's own warm-up has already made the assignment")
-def test_resume_at_a_step_that_assigns_after_its_forward_pass():
-    def assign_late(process, index, _):
-        process.model.width = int(4 * process.model.scale)  # The forward pass reads `scale`.
-        if index == 5:
-            process.model.scale = 0.5
+def decode_statuses(statuses, module_names):
+    store_record({ATTRIBUTES_KEY: pack_record(statuses, "first")}, values := {})
+    assert not decode_record(values[ATTRIBUTES_KEY], "second", module_names)
+    return decode_record(values[ATTRIBUTES_KEY], "first", module_names)
 
-    (first := Process(values := {}, assign_late)).train_steps(1, 4)
-    with suppress(ProgramRefusedError):
-        actual = Process(dict(values), assign_late).check_and_train(5)
-        check_promise(actual == first.compute_step(5), actual)
+
+@pytest.mark.parametrize("format_name", ["model.layers.{}.mlp".format, lambda i: f"model.{i**7:x}"])
+def test_record_covers_the_attributes_of_any_number_of_modules(format_name):
+    names = dict.fromkeys(map(format_name, range(5000)))
+    statuses = {f"{name}.table": "passed" for name in names} | {f"{format_name(7)}.scale": ""}
+    assert statuses.items() <= decode_statuses(statuses, names).items()
+
+
+def test_full_record_is_refused():
+    with pytest.raises(ConfigurationError, match=r"1000 different names.*derived_attributes="):
+        pack_record({f"model.{index**7:x}": "" for index in range(1000)}, None)

@@ -1,18 +1,15 @@
-"""Heals and rollbacks of a job in which one step has changed a module attribute."""
+"""Jobs of several groups or ranks, in which one step changes a module attribute."""
 
 import sys
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 from jobs.support import wait_for_result
 
-from epochfence.protocol.service_messages import RollBackJob
 from epochfence.testing.cluster import Cluster
-from epochfence.transport.client import send_command
 
-REFUSAL = "ProgramRefusedError: the program has undeclared state: model.temperature is 0.5"
+REFUSAL = "the program has undeclared state: an earlier step has changed model.temperature"
 
 
 @pytest.fixture
@@ -33,6 +30,9 @@ def start_cluster(tmp_path):
 def change_attribute(cluster):
     (path := cluster.directory / "change").touch()
     wait_for_result(lambda: not path.exists(), "the change")
+
+
+def wait_for_more_steps(cluster):
     return cluster.wait_for_step(cluster.wait_until(lambda _: True).saved_step + 5)
 
 
@@ -43,44 +43,37 @@ def wait_for_error(cluster, member):
 
 
 @pytest.mark.parametrize("name", ["temperature", "best_score"])
-def test_group_that_has_missed_the_change_is_restarted_and_checked(start_cluster, name):
+def test_group_that_has_missed_the_change_continues_only_if_it_has_no_effect(start_cluster, name):
     cluster = start_cluster(name, 2, min_replicas=1)
-    (member,) = cluster.get_members(1)
-    cluster.pause(member)
+    (changed,), (paused,) = cluster.get_members(0), cluster.get_members(1)
+    cluster.pause(paused)
     cluster.wait_for_groups([0])
+    changed.is_exit_expected = name == "temperature"
     change_attribute(cluster)
-    cluster.resume(member)
-    assert f"RestartRequiredError: model.{name} is 0.5" in wait_for_error(cluster, member)
-    cluster.wait_for_groups([0])
-    cluster.start(member)
     if name == "temperature":
-        assert REFUSAL in wait_for_error(cluster, member)
+        assert REFUSAL in wait_for_error(cluster, changed)
+        for path in cluster.directory.rglob("unsaved-change.json"):
+            path.unlink()
+        cluster.start(changed)
+        assert "has missed that change" in wait_for_error(cluster, changed)
     else:
+        wait_for_more_steps(cluster)
+        cluster.resume(paused)
         cluster.wait_for_step(cluster.wait_for_groups([0, 1]).saved_step + 5)
-        assert member.is_running
-
-
-def test_rollback_before_the_change_restarts_the_process(start_cluster):
-    cluster = start_cluster("temperature", 1, service_options={"retained_checkpoints": 64})
-    (member,), status = cluster.get_members(0), change_attribute(cluster)
-    command = RollBackJob(status.job_id, 0, (0, 0))
-    with ThreadPoolExecutor() as executor:  # The command waits for a step.
-        answer = executor.submit(send_command, cluster.addresses, cluster.token, command, 60)
-        log = wait_for_error(cluster, member)
-        cluster.start(member)
-    assert "RestartRequiredError: model.temperature is 1.0 in the job and 0.5 in this" in log
-    assert answer.result().is_successful
+        assert paused.is_running
 
 
 @pytest.mark.parametrize("name", ["temperature", "best_score"])
-def test_resume_checks_each_rank(start_cluster, name):
+def test_all_ranks_repeat_a_step_for_the_change_of_one_rank(start_cluster, name):
     cluster = start_cluster(name, 1, group_size=2)
-    saved_step, members = change_attribute(cluster).saved_step, cluster.get_members(0)
+    for member in (members := cluster.get_members(0)):
+        member.is_exit_expected = name == "temperature"
+    change_attribute(cluster)
+    if name == "temperature":
+        assert REFUSAL in wait_for_error(cluster, members[1])
+        return
+    saved_step = wait_for_more_steps(cluster).saved_step
     cluster.kill(*members)
     (cluster.directory / "rendezvous").unlink()
     cluster.start(*members)
-    if name == "temperature":
-        members[0].is_exit_expected = True
-        assert REFUSAL in wait_for_error(cluster, members[1])
-    else:
-        cluster.wait_for_step(saved_step + 50)
+    cluster.wait_for_step(saved_step + 50)

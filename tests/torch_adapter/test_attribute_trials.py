@@ -1,23 +1,23 @@
-"""A resume compares its module attributes with those that the job's steps have changed."""
+"""A step that reads a changed module attribute is repeated with its initial value."""
 
-import gc
+import base64
+import json
 import sys
 import time
-import weakref
-from contextlib import contextmanager, suppress
+import zlib
+from contextlib import contextmanager
 
+import numpy as np
 import pytest
 import torch
-from jobs.known_issues import check_promise, mark_known_issue
 from torch import nn
 from torch_adapter.test_differential import Program
 from torch_adapter.test_module_attributes import ScaledProgram
 
-from epochfence.errors import ProgramRefusedError, RestartRequiredError
+from epochfence.errors import ConfigurationError
 from epochfence.testing.cluster import Cluster
 from epochfence.torch import Replica
-from epochfence.torch.checks import attribute_record
-from epochfence.torch.checks.attribute_values import Attribute, ModelValues
+from epochfence.torch.checks import step_trials
 
 
 def assert_plain_result(actual, create_program, final_step):
@@ -38,7 +38,7 @@ class ChangedAfterSubmission(ChangedInOneStep):
     def begin_step(self, index): ...
 
     def end_step(self, index):
-        if index == 1:
+        if index == 2:
             self.change_model()
 
 
@@ -53,7 +53,7 @@ class ReplacedBuffer(ChangedInOneStep):
 
 
 class PrunedMask(ChangedInOneStep):
-    """The recorded elements change the result by less than the tolerance for scalars."""
+    """The mask is too large for a comparison of all its elements."""
 
     def configure_objects(self):
         self.model[0].register_buffer("mask", torch.ones(300, 300), persistent=False)
@@ -76,7 +76,7 @@ class ChangedDropout(ChangedInOneStep):
         self.model.append(nn.Dropout(0.0))
 
     def change_model(self):
-        self.model[2].p = 0.5
+        self.model[2].p = 1.0
 
 
 class ChangedBesideCache(ChangedInOneStep):
@@ -127,32 +127,7 @@ class CounterWithThreshold(Program):
         self.model.register_forward_hook(scale_outputs)
 
     def begin_step(self, index):
-        self.model.call_count += 100 * (index == 1)
-
-
-@pytest.mark.parametrize(
-    ("create_program", "subject"),
-    [
-        (ChangedInOneStep, r"model\.temperature is 0\.5 in the job and 1\.0 in this process"),
-        (ChangedAfterSubmission, r"model\.temperature is 0\.5"),
-        (WrittenBuffer, r"model\.scale has other elements"),
-        (ReplacedBuffer, r"model\.scale has other elements"),
-        (PrunedMask, r"model\.0\.mask has other elements"),
-        (AddedAttribute, r"model\.factor is 2 in the job and absent"),
-        (ChangedDropout, r"model\.2\.p is 0\.5"),
-        (ChangedBesideCache, r"model\.temperature is 0\.5"),
-        (NewTensor, r"model\.table is a tensor in the job and None in this process"),
-        (NewBuffer, r"model\.table is a tensor in the job and None in this process"),
-        (RemovedTensor, r"model\.table is None in the job and a tensor in this process"),
-        (CounterWithThreshold, r"model\.call_count is \d+ in the job"),
-    ],
-)
-def test_resume_without_a_change_of_an_earlier_step_is_refused(tmp_path, create_program, subject):
-    expected = create_program().run_job(tmp_path, 2)
-    with pytest.raises(ProgramRefusedError, match=f"undeclared state: {subject}.*changes gradient"):
-        create_program().run_job(tmp_path, 3)
-    actual = create_program().run_job(tmp_path, 2)  # The refusal has saved no step.
-    assert all(actual[name].equal(value) for name, value in expected.items())
+        self.model.call_count += 100 * (index == 2)
 
 
 class ChangedMode(ChangedInOneStep):
@@ -177,15 +152,53 @@ class IntegerBesideCache(AddedAttribute):
         self.model.factor, self.model.examples = 2, [torch.ones(2)]
 
 
-@mark_known_issue("no trial has the changed value")
 @pytest.mark.parametrize(
-    "create_program", [ChangedMode, ChangedContainer, IntegerBesideCache, NewLargeTensor]
+    ("create_program", "name"),
+    [
+        (ChangedInOneStep, "temperature"),
+        (WrittenBuffer, "scale"),
+        (ReplacedBuffer, "scale"),
+        (PrunedMask, "0.mask"),
+        (ChangedDropout, "2.p"),
+        (ChangedBesideCache, "temperature"),
+        (NewTensor, "table"),
+        (NewLargeTensor, "table"),
+        (NewBuffer, "table"),
+        (RemovedTensor, "table"),
+        (CounterWithThreshold, "call_count"),
+        (ChangedMode, "2.training"),
+        (ChangedContainer, "factors"),
+    ],
 )
-def test_change_outside_the_record_is_refused(tmp_path, create_program):
-    create_program().run_job(tmp_path, 2)
-    with suppress(ProgramRefusedError):
-        actual, expected = create_program().run_job(tmp_path, 3), create_program().run_plain(3)
-        check_promise(all(actual[name].equal(value) for name, value in expected.items()))
+def test_resume_without_a_change_of_an_earlier_step_is_refused(tmp_path, create_program, name):
+    create_program().run_job(tmp_path, 1)
+    with pytest.raises(ConfigurationError, match=f"undeclared state: .* model.{name}, which"):
+        for final_step in (2, 3):
+            saved_step = final_step - 1
+            create_program().run_job(tmp_path, final_step)
+    delete_refusal(tmp_path)
+    assert_plain_result(create_program().run_job(tmp_path, 1), create_program, saved_step)
+
+
+def delete_refusal(directory):
+    """An edited source file has this effect."""
+    (path,) = directory.rglob("unsaved-change.json")
+    path.unlink()
+
+
+@pytest.mark.parametrize("is_deterministic", [False, True])
+@pytest.mark.parametrize(
+    "create_program", [ChangedAfterSubmission, PrunedMask, AddedAttribute, IntegerBesideCache]
+)
+def test_job_is_refused_without_a_fault(tmp_path, create_program, is_deterministic):
+    torch.use_deterministic_algorithms(is_deterministic)
+    try:
+        with pytest.raises(ConfigurationError, match="with the initial value, its result differs"):
+            create_program().run_job(tmp_path, 5)
+    finally:
+        torch.use_deterministic_algorithms(False)
+    with pytest.raises(ConfigurationError, match="An earlier run with this command line"):
+        create_program().run_job(tmp_path, 5)
 
 
 class CorrectedProgram(ScaledProgram):
@@ -194,7 +207,9 @@ class CorrectedProgram(ScaledProgram):
 
 
 def test_corrected_program_continues_the_job(tmp_path):
-    ChangedInOneStep().run_job(tmp_path, 3)
+    with pytest.raises(ConfigurationError, match="Assign such an attribute in every step"):
+        ChangedInOneStep().run_job(tmp_path, 3)
+    delete_refusal(tmp_path)
     assert_plain_result(CorrectedProgram().run_job(tmp_path, 4), ChangedInOneStep, 4)
 
 
@@ -273,6 +288,16 @@ class LoggedStatistics(Program):
         self.model.eval()
 
 
+class FlagOfProgramVariable(Program):
+    def configure_objects(self):
+        self.model.has_scores, self.scores = False, []
+
+    def begin_step(self, index):
+        if index == 2:
+            self.model.has_scores, self.scores = True, [0.9]
+        self.log_line = self.scores[-1] if self.model.has_scores else ""
+
+
 @pytest.mark.parametrize(
     "create_program",
     [
@@ -283,35 +308,67 @@ class LoggedStatistics(Program):
         OptionalCache,
         OptionalLargeCache,
         LoggedStatistics,
+        FlagOfProgramVariable,
     ],
 )
 def test_correct_program_resumes_with_other_attributes(tmp_path, create_program):
-    create_program().run_job(tmp_path, 2)
-    assert_plain_result(create_program().run_job(tmp_path, 4), create_program, 4)
+    create_program().run_job(tmp_path, 3)
+    assert_plain_result(create_program().run_job(tmp_path, 5), create_program, 5)
+
+
+def test_resume_directly_after_the_first_change_of_a_cache_needs_a_declaration(tmp_path):
+    """No process has compared a step with and without the change."""
+    GrowingCache().run_job(tmp_path, 2)
+    with pytest.raises(ConfigurationError, match=r"derived_attributes=\['model.cached_length', 'm"):
+        GrowingCache().run_job(tmp_path, 4)
+    delete_refusal(tmp_path)
+    names = ["model.cached_length", "model.table"]
+    assert_plain_result(
+        GrowingCache().run_job(tmp_path, 4, derived_attributes=names), GrowingCache, 4
+    )
+
+
+@pytest.mark.parametrize("value", ["model.table", [1], None])
+def test_invalid_declaration_is_refused(value):
+    with pytest.raises(ConfigurationError, match="is not a list of names or glob patterns"):
+        Replica((program := Program()).model, program.optimizer, derived_attributes=value)
+
+
+def test_state_with_the_record_of_release_0_6_resumes(tmp_path, monkeypatch):
+    def pack_record(*_):
+        entries = [["", "cached_length", "scalar", "9", "", []]]
+        payload = zlib.compress(json.dumps([None, True, entries]).encode())
+        texts.append(base64.b64encode(payload).decode())
+        return np.array([b"\0\0\0\1" + len(payload).to_bytes(2) + payload], "S1024")
+
+    with monkeypatch.context() as patches:
+        texts, program = [], GrowingCache()
+        patches.setattr(step_trials, "pack_record", pack_record)
+        program.run_job(tmp_path, 2)
+    assert program.replica._state.auxiliary.program_values["module_attributes"] == texts[-1]
+    assert_plain_result(GrowingCache().run_job(tmp_path, 4), GrowingCache, 4)
 
 
 def test_trial_leaves_the_values_of_the_process(tmp_path):
-    LoggedStatistics().run_job(tmp_path, 5)
-    (program := LoggedStatistics()).run_job(tmp_path, 6)
-    assert program.log_lines == [(0.0, 0), (0.0, 1), (0.9, 5), (0.0, 2)]
+    (program := LoggedStatistics()).run_job(tmp_path, 3)
+    warmups, trial = [(0.0, 0), (0.0, 1)], (0.0, 0)
+    assert program.log_lines == [*warmups, trial, (0.0, 2), trial, (0.0, 3), trial, (0.9, 4)]
 
 
-class InconsistentInTrial(Program):
-    def configure_objects(self):
-        self.model.has_scores, self.scores = False, []
-
+class FailingInTrial(FlagOfProgramVariable):
     def begin_step(self, index):
         if index == 2:
-            self.model.has_scores, self.scores = True, [0.9]
-        self.log_line = self.scores[-1] if self.model.has_scores else ""
+            self.model.has_scores = True
+        self.log_line = {True: "scores"}[self.model.has_scores] if index > 2 else ""
 
 
-def test_exception_in_a_trial_needs_one_restart(tmp_path):
-    InconsistentInTrial().run_job(tmp_path, 2)
-    with pytest.raises(RestartRequiredError, match=r"model\.has_scores is True") as raised:
-        InconsistentInTrial().run_job(tmp_path, 3)
-    assert isinstance(raised.value.__cause__, IndexError)
-    assert_plain_result(InconsistentInTrial().run_job(tmp_path, 3), InconsistentInTrial, 3)
+def test_exception_in_a_trial_is_a_refusal(tmp_path):
+    with pytest.raises(ConfigurationError, match=r"model\.has_scores.* raised KeyError") as raised:
+        (program := FailingInTrial()).run_job(tmp_path, 3)
+    assert isinstance(raised.value.__cause__, KeyError) and program.model.has_scores
+    delete_refusal(tmp_path)
+    actual = FailingInTrial().run_job(tmp_path, 2, derived_attributes=["model.has_scores"])
+    assert_plain_result(actual, FailingInTrial, 2)
 
 
 @contextmanager
@@ -336,12 +393,71 @@ def test_assignment_between_two_loops_replaces_the_jobs_value(tmp_path, temperat
 
     run_loops([2])
     if temperature is None:
-        with pytest.raises(ProgramRefusedError, match=r"model\.temperature is 0\.5"):
+        with pytest.raises(ConfigurationError, match=r"model\.temperature, which"):
             run_loops([2, 3])
     else:
         run_loops([2, 3])
         run_loops([2, 4])
-    assert "__setattr__" not in vars(nn.Sequential)
+    assert "temperature" not in vars(nn.Sequential)
+
+
+@pytest.mark.parametrize("accumulate", [False, True])
+@pytest.mark.parametrize("has_effect", [False, True])
+def test_job_gets_the_results_of_the_step_and_not_of_its_trial(tmp_path, accumulate, has_effect):
+    """The first stale read, in step 3, is unpredicted, so its trial follows the step."""
+    model, computations = (program := Program()).model, []
+    model.count = 0
+
+    def run_steps(replica):
+        for step in replica.iter_steps(5, accumulate=accumulate):
+            computations.append((step.index, step.is_warmup))
+            count = model.count = model.count + 1 if step.index > 1 else 0
+            for _ in step.batch_indexes:
+                loss = (model(torch.full((3,), 1 / step.index)) + model.offset).square().sum()
+                metrics = {"count": count} if accumulate else None
+                replica.backward(loss * (count if has_effect else 1), weight=2, metrics=metrics)
+            replica.submit_gradients(metrics=None if accumulate else {"count": count})
+            counts.append(replica.metrics.get("count"))
+
+    counts = []
+    if has_effect:
+        refusal = pytest.raises(ConfigurationError, match="step 3 reads it: with the initial value")
+        with refusal, open_replica(tmp_path, program) as replica:
+            run_steps(replica)
+        return
+    with open_replica(tmp_path, program) as replica:
+        run_steps(replica)
+    assert computations[4:] == [(3, False), (3, True), (4, True), (4, False), (5, True), (5, False)]
+    assert counts[3:] == [1, 1, 2, 2, 3, 3, 4]
+    assert_plain_result(model.state_dict(), Program, 5)
+
+
+def test_compiled_layers_share_their_graphs_with_watched_attributes(tmp_path):
+    class Layer(nn.Linear):
+        scale = 1.0
+
+        def forward(self, inputs):
+            self.activation = super().forward(inputs)
+            return self.activation * self.scale
+
+    def count_graph(graph, _):
+        graphs.append(graph)
+        return graph.forward
+
+    torch.compiler.reset()
+    graphs, program = [], Program()
+    program.model = nn.Sequential(*(Layer(2, 2) for _ in range(12)))
+    program.optimizer = torch.optim.SGD(program.model.parameters())
+    for layer in program.model:
+        layer.compile(backend=count_graph, fullgraph=True)
+    refusal = pytest.raises(ConfigurationError, match=r"model\.5\.scale, which.* step 10 reads it")
+    with refusal, open_replica(tmp_path, program) as replica:
+        for step in replica.iter_steps(10):
+            if step.index == 9:
+                assert len(graphs) == 2
+                program.model[5].scale = 0.5
+            replica.backward(program.model(torch.ones(2, requires_grad=True) * 1).sum())
+            replica.submit_gradients()
 
 
 class ChangedVariable(Program):
@@ -380,48 +496,6 @@ def test_lost_variable_is_indistinguishable_from_a_correct_program(tmp_path, mon
         submissions.append([])
         ChangedVariable(last_step).run_job(tmp_path / str(last_step), 2)
         results.append(ChangedVariable(last_step).run_job(tmp_path / str(last_step), 4))
-    assert len(submissions[0]) == 6 and submissions[0] == submissions[1]
+    assert len(submissions[0]) == 8 and submissions[0] == submissions[1]
     assert_plain_result(results[0], lambda: ChangedVariable(2), 4)
     assert not results[1]["0.weight"].equal(ChangedVariable().run_plain(4)["0.weight"])
-
-
-def decode_values(values):
-    program_values = {}
-    update = {attribute_record.ATTRIBUTES_KEY: attribute_record.pack_record(values, "first")}
-    attribute_record.store_record(update, program_values)
-    text = program_values.get(attribute_record.ATTRIBUTES_KEY, "")
-    assert not attribute_record.decode_record(text, "second").values
-    return attribute_record.decode_record(text, "first")
-
-
-def test_full_record_keeps_the_modules_that_changed_first():
-    values = ModelValues(model := nn.Sequential(*(nn.Dropout() for _ in range(500))))
-    model[-1].p = 0.25
-    values.find_changes()
-    assert decode_values(values).is_complete
-    for index, module in enumerate(model):
-        module.mean = 1 / (index + 3)
-    values.find_changes()
-    record = decode_values(values)
-    assert not record.is_complete and record.values[Attribute("499", "p")].parse_scalar() == 0.25
-
-
-def test_full_record_omits_whole_tensors_before_any_module():
-    values = ModelValues(model := nn.Sequential(*(nn.Dropout() for _ in range(20))))
-    for module in model:
-        module.table = torch.rand(64)
-    model[-1].p = 0.25
-    values.find_changes()
-    assert decode_values(values).is_complete
-
-
-def test_tensor_that_each_step_writes_is_neither_recorded_nor_referenced():
-    values = ModelValues(model := nn.Linear(1, 1))
-    for _ in range(2):
-        model.activation, model.states = torch.rand(3), (torch.rand(3),)
-        values.find_changes()
-    assert Attribute("", "activation") not in decode_values(values).values
-    references = weakref.ref(model.activation), weakref.ref(model.states[0])
-    model.activation = model.states = None
-    gc.collect()
-    assert not any(reference() is not None for reference in references)

@@ -95,6 +95,7 @@ def test_small_gradients_share_a_part_and_the_remainder_is_not_streamed(tmp_path
 
     monkeypatch.setattr(epochfence.Replica, "submit_partial_gradients", record_and_submit)
     monkeypatch.setattr(streaming, "MIN_PART_BYTES", 2 * model[0].weight.nbytes)
+    monkeypatch.setattr(streaming, "MIN_BACKWARD_SECONDS", 0)  # The warm-ups have measured it.
     with open_replica(tmp_path, model) as replica:
         for _ in replica.iter_steps(1):
             parts.clear()

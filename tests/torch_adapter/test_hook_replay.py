@@ -1,12 +1,20 @@
 """A replay runs a step hook without the loop, so the loop's variables have other values."""
 
+import itertools
+import os
+import random
+from collections import deque
 from contextlib import suppress
+from dataclasses import dataclass
 
+import numpy as np
+import pytest
 import torch
-from jobs.known_issues import BrokenPromiseError, parametrize_trigger
+from torch_adapter.test_differential import Program
 from torch_adapter.test_replica import cluster  # noqa: F401
 
-from epochfence.errors import ReplayMismatchError
+from epochfence.errors import ConfigurationError
+from epochfence.rank.state_worker import StateWorker
 from epochfence.torch import Replica
 
 
@@ -34,11 +42,142 @@ def sum_step_indexes(*, is_index_saved, crash_index=None):
     return model.total.item()
 
 
-@parametrize_trigger("is_index_saved", True, False, "a replay does not set the loop's variables")
-def test_job_resumes_with_a_hook_that_reads_the_step_index(cluster, is_index_saved):  # noqa: F811
+def test_job_resumes_with_a_hook_that_reads_the_saved_step_index(cluster):  # noqa: F811
     with suppress(InjectedCrashError):
-        sum_step_indexes(is_index_saved=is_index_saved, crash_index=4)
-    try:
-        assert sum_step_indexes(is_index_saved=is_index_saved) == 10
-    except ReplayMismatchError as error:
-        raise BrokenPromiseError(error) from error
+        sum_step_indexes(is_index_saved=True, crash_index=4)
+    assert sum_step_indexes(is_index_saved=True) == 10
+
+
+def test_hook_that_reads_an_unsaved_step_index_is_refused(cluster):  # noqa: F811
+    with pytest.raises(ConfigurationError, match=r"could not replay update 1, .* of progress"):
+        sum_step_indexes(is_index_saved=False)
+
+
+@dataclass(slots=True)
+class Progress:
+    epoch: int = 0
+
+
+global_epoch = 0
+
+
+class DecayingHook(Program):
+    """The hook decays a weight by the value of `source`, which changes in step 3 or in a draw."""
+
+    class_epoch = 0
+
+    def __init__(self, source):
+        super().__init__()
+        self.epoch = self.model.epoch = self.model[1].epoch = self.optimizer.epoch = 0
+        self.progress, counter = Progress(), itertools.count()
+        generators = np.random.default_rng(0), random.Random(0)
+        epoch, model, optimizer = 0, self.model, self.optimizer
+
+        def assign_epoch(value):
+            global global_epoch
+            nonlocal epoch
+            epoch = global_epoch = DecayingHook.class_epoch = self.progress.epoch = value
+            self.epoch = model.epoch = model[1].epoch = optimizer.epoch = value
+            os.environ["HOOK_EPOCH"] = str(value)
+
+        read_value = {
+            "closure": lambda: epoch,
+            "global": lambda: global_epoch,
+            "instance": lambda: self.epoch,
+            "class": lambda: DecayingHook.class_epoch,
+            "slot": lambda: self.progress.epoch,
+            "model": lambda: model.epoch,
+            "child": lambda: model[1].epoch,
+            "optimizer": lambda: optimizer.epoch,
+            "environment": lambda: int(os.environ["HOOK_EPOCH"]),
+            "numpy": lambda: generators[0].random(),
+            "python": lambda: generators[1].random(),
+            "iterator": lambda: next(counter),
+        }[source]
+
+        def decay_weight(*_):
+            model[0].weight.data.mul_(1 - 0.01 * read_value())
+
+        self.assign_epoch = assign_epoch
+        assign_epoch(0)
+        optimizer.register_step_post_hook(decay_weight)
+
+    def begin_step(self, index):
+        self.assign_epoch(index // 3)
+
+
+LOOP_VARIABLES = [
+    "closure",
+    "global",
+    "instance",
+    "class",
+    "slot",
+    "model",
+    "child",
+    "optimizer",
+    "environment",
+]
+
+
+@pytest.mark.parametrize(
+    ("source", "step_index"),
+    [*((source, 3) for source in LOOP_VARIABLES), ("numpy", 2), ("python", 2), ("iterator", 1)],
+)
+def test_first_unreplayable_update_is_refused(tmp_path, monkeypatch, source, step_index):
+    def apply_once(worker, *arguments):
+        return *worker._apply_timed(*arguments), None
+
+    monkeypatch.setenv("HOOK_EPOCH", "0")
+    monkeypatch.setattr(StateWorker, "_apply_until_reproduced", apply_once)  # As with two groups.
+    with pytest.raises(ConfigurationError, match=f"could not replay update {step_index}, "):
+        DecayingHook(source).run_job(tmp_path, 5)
+    (path,) = tmp_path.rglob("unsaved-change.json")
+    path.unlink()
+    actual = DecayingHook(source).run_job(tmp_path, step_index - 1)  # It replays the saved steps.
+    expected = DecayingHook(source).run_plain(step_index - 1)
+    assert all(actual[name].equal(value) for name, value in expected.items())
+
+
+class RecentNormClipping(torch.optim.SGD):
+    def __init__(self, parameters):
+        super().__init__(parameters, lr=0.1)
+        self.norms = deque(maxlen=4)
+
+    def step(self, closure=None):
+        parameters = self.param_groups[0]["params"]
+        limit = min(self.norms, default=1.0) / 100
+        self.norms.append(torch.nn.utils.clip_grad_norm_(parameters, limit).item())
+        super().step()
+
+
+def test_optimizer_with_unsaved_state_is_refused(tmp_path):
+    program = Program()
+    program.optimizer = RecentNormClipping(program.model.parameters())
+    with pytest.raises(ConfigurationError, match=r"replay update 2, .* of optimizer\.norms"):
+        program.run_job(tmp_path, 5)
+
+
+class LoggingHook(Program):
+    def configure_objects(self):
+        self.index, self.lines, self.losses = 0, [], []
+        self.optimizer.register_step_post_hook(self.log_update)
+
+    def log_update(self, *_):
+        self.lines.append(self.index)
+
+    def begin_step(self, index):
+        self.index = index
+
+
+def test_hook_that_only_logs_a_variable_trains_and_keeps_no_line_of_a_probe(tmp_path):
+    actual, expected = (program := LoggingHook()).run_job(tmp_path, 3), LoggingHook().run_plain(3)
+    assert all(actual[name].equal(value) for name, value in expected.items())
+    assert program.lines == [1, 1, 2, 2, 3, 3]  # A single group applies each update twice.
+
+
+def test_hook_that_fails_with_the_initial_values_is_refused(tmp_path):
+    program = LoggingHook()
+    program.begin_step = program.losses.append
+    program.optimizer.register_step_post_hook(lambda *_: program.lines.append(program.losses[-1]))
+    with pytest.raises(ConfigurationError, match="replay update 1, which raises IndexError"):
+        program.run_job(tmp_path, 3)

@@ -1,4 +1,4 @@
-"""Module attributes are no state. A resume is refused unless the program derives them."""
+"""Module attributes are no state. A job is refused unless the program derives them."""
 
 import random
 
@@ -56,9 +56,9 @@ class ScheduledByOwnCounter(ScaledProgram):
         self.optimizer.param_groups[0]["lr"] = self.count / 100
 
 
-def run_job(directory, create_program, final_step):
+def run_job(directory, create_program, final_step, **options):
     program = create_program()
-    return program.run_job(directory, final_step, state={"values": program.values})
+    return program.run_job(directory, final_step, state={"values": program.values}, **options)
 
 
 @pytest.mark.parametrize("create_program", [DerivedFromStep, DerivedFromSmallState])
@@ -77,13 +77,14 @@ def test_resumed_program_equals_the_plain_loop(tmp_path, create_program):
         (ScheduledByOwnCounter, r"param_groups\[0\]\['lr'\]"),
     ],
 )
-def test_resume_with_undeclared_state_is_refused(tmp_path, create_program, subject):
-    run_job(tmp_path, create_program, 1)
-    with pytest.raises(ProgramRefusedError, match=f"undeclared state.*{subject}"):
-        run_job(tmp_path, create_program, 2)
-    # The refusal has saved no step, so the job still ends on the correct step 1.
-    actual, expected = run_job(tmp_path, create_program, 1), create_program().run_plain(1)
-    assert all(actual[name].equal(value) for name, value in expected.items())
+def test_job_with_undeclared_state_is_refused(tmp_path, create_program, subject):
+    for final_step in (1, 2):  # At the start, and at a resume.
+        with pytest.raises(ProgramRefusedError, match=f"undeclared state.*{subject}"):
+            run_job(tmp_path, create_program, final_step)
+        # The refusal has saved no step, so the job still ends on the correct step 1.
+        actual = run_job(tmp_path, create_program, 1, warmup_check=False)
+        expected = create_program().run_plain(1)
+        assert all(actual[name].equal(value) for name, value in expected.items())
 
 
 def test_resume_of_an_unseeded_model_is_checked(tmp_path):
@@ -93,7 +94,7 @@ def test_resume_of_an_unseeded_model_is_checked(tmp_path):
             next(program.model.parameters()).add_(random.SystemRandom().random())
         return program
 
-    run_job(tmp_path, create_program, 1)
+    run_job(tmp_path, create_program, 1, warmup_check=False)
     with pytest.raises(ProgramRefusedError, match="undeclared state"):
         run_job(tmp_path, create_program, 2)
 

@@ -185,7 +185,8 @@ def test_streamed_gradients_are_weighted_unscaled_and_clipped():
             loss = model.weight.sum() * (math.inf if step.index == 2 else 1)
             replica.backward(scaler.scale(loss), weight=3)
             replica.submit_gradients(metrics={"loss": loss})
-            assert replica.metrics == {"loss": pytest.approx(loss.item())}
+            expected = {} if step.is_warmup else {"loss": pytest.approx(loss.item())}
+            assert replica.metrics == expected
     assert replica.gradient_norm == pytest.approx(math.sqrt(20_000))
     assert model.weight.norm().item() == pytest.approx(2, rel=1e-4)
     assert scaler.get_scale() == 2**15

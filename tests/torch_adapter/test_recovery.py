@@ -7,6 +7,7 @@ import uuid
 
 import pytest
 import torch
+from jobs.job import PYTHON_PATH
 from torch_adapter import recording_worker as worker
 
 from epochfence.testing.cluster import Cluster
@@ -19,7 +20,7 @@ def run_job(directory, mode, group_size, fault):
         group_count=3,
         group_size=group_size,
         command=command,
-        environment={"OMP_NUM_THREADS": "1", "WORKER_FAULT": fault},
+        environment={"OMP_NUM_THREADS": "1", "WORKER_FAULT": fault, "PYTHONPATH": PYTHON_PATH},
     ) as cluster:
 
         def start_group(group):

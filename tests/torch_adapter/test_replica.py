@@ -47,7 +47,7 @@ def test_evaluation_inside_a_step_leaves_no_trace(cluster):
     plain, seeds = copy.deepcopy(objects[0]), []
     with Replica(*objects, on_saved=lambda _: model(torch.randn(5, 3))) as replica:
         for step in replica.iter_steps(4):
-            seeds.append(torch.initial_seed())
+            seeds += [] if step.is_warmup else [torch.initial_seed()]
             compute_gradients(model)
             with replica.use_saved_state() as saved_step:
                 assert saved_step == step.index - 1 == model[1].num_batches_tracked
@@ -147,7 +147,8 @@ def test_loader_continues_from_a_batch_position(cluster):
             samples.append((loader.count_consumed_samples(step), batch.tolist()))
             compute_gradients(objects[0])
             replica.submit_gradients()
-    assert samples == [(8, [2, 3]), (10, [6, 7]), (12, [12, 13]), (14, [14, 15])]
+    warmups = [(8, [2, 3])] * 2
+    assert samples == [*warmups, (8, [2, 3]), (10, [6, 7]), (12, [12, 13]), (14, [14, 15])]
 
 
 def test_export_of_a_sharded_group_loads_into_a_plain_model(tmp_path):

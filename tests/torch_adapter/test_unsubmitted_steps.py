@@ -16,7 +16,10 @@ def test_next_loop_keeps_the_changes_before_break():
     program = StatefulProgram()
     with program.create_replica(override_hyperparameters=["lr"]) as replica:
         initial_weight = program.model[0].weight.clone()
-        for _ in replica.iter_steps(3):
+        for step in replica.iter_steps(3):
+            if step.is_warmup:
+                program.run_step(step.index, replica.submit_gradients)
+                continue
             program.progress["step_count"] += 1
             program.optimizer.param_groups[0]["lr"] /= 2
             program.model[0].requires_grad_(False)

@@ -161,6 +161,7 @@ class EpochDriver:
                     return
                 self._epoch, self._is_epoch_complete = epoch, False
                 self._is_last_batch = self._has_reported_end = self.has_dry_run_values = False
+                self.loop.end_epoch()
                 self.loop.seed_epoch_start(epoch)
                 yield epoch
                 if not self._is_epoch_complete and self.loop.step is not None:

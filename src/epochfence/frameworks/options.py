@@ -52,6 +52,7 @@ class JobOptions:
             "environment",
             "override_hyperparameters",
             "buffer_reductions",
+            "derived_attributes",
         }
         if unknown := self.replica_keywords.keys() - known - settings:
             raise ConfigurationError(

@@ -2,6 +2,7 @@
 
 import math
 import operator
+from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import Enum, auto
 from typing import Any
@@ -359,6 +360,14 @@ class StepDriver:
         digests = tuple(computed.list_values("batch_digest"))
         return self._audit.advance(self.attempt_order, (batch_index, digests), create_probe)
 
+    def _announce_failed_batch(self, step: int, batch_indexes: Sequence[int]) -> list[int]:
+        """Return the first of a list's batches that has failed, which is then computed alone."""
+        suspects = (batch.batch_index for batch in self._schedule.suspects)
+        failed = sorted({*self._schedule.isolated, *suspects}.intersection(batch_indexes))[:1]
+        if failed:
+            self._context.send_message(BatchStarted(step, failed[0]))
+        return failed
+
     def _start_compute(
         self, step: int, batch_list: tuple[int, ...], continued: Gradient | None = None
     ) -> Gradient:
@@ -366,12 +375,8 @@ class StepDriver:
         context, schedule = self._context, self._schedule
         summed = continued.batch_indexes if continued else ()
         missing = sorted(set(batch_list).difference(summed))
-        keeps_sum, failed = len(batch_list) > 1, []
-        if keeps_sum:
-            suspects = (batch.batch_index for batch in schedule.suspects)
-            failed = sorted({*schedule.isolated, *suspects}.intersection(missing))[:1]
-        if failed:
-            context.send_message(BatchStarted(step, failed[0]))
+        keeps_sum = len(batch_list) > 1
+        failed = self._announce_failed_batch(step, missing) if keeps_sum else []
         first_index, *further = failed or missing or [select_warmup_batch(schedule, step)]
         computed: Gather[ranks.Computed] = context.create_gather()
         verified: Gather[ranks.StateVerified] = Gather(computed.request_id, computed.rank_count)
@@ -403,6 +408,14 @@ class StepDriver:
             fixed_batch_count=get_batch_count(schedule.batch_counts, step),
             is_reproducible=schedule.is_reproducible,
         )
+
+    def _repeat_warmup(self, batch_list: tuple[int, ...]) -> None:
+        """In a new job no batch is known to work, and a crash is blamed on the group's own."""
+        step, batch_index = self.step, select_warmup_batch(self._schedule, self.step)
+        if step == 1 and self._check.phase is CheckPhase.REPETITION_DUE:
+            failed = self._announce_failed_batch(step, batch_list) if len(batch_list) > 1 else []
+            batch_index = min(failed or batch_list)
+        self._check.repeat_warmup(step, self._describe_warmup(batch_index))
 
     def _start_probe(self, group: int) -> None:
         """It precedes the contribution, after which the program expects the step's update."""
@@ -499,9 +512,8 @@ class StepDriver:
             context.finish_at(step - 1)
             return
         batch_list, is_requested = self._get_batch_list(step), True
-        if batch_list and self._check.phase is not CheckPhase.ENDED:
-            warmup_batch = select_warmup_batch(self._schedule, step)
-            self._check.repeat_warmup(step, self._describe_warmup(warmup_batch))
+        if batch_list and self._check.is_required(step):
+            self._repeat_warmup(batch_list)
             return
         # A member with weight zero needs the gradient's layout. If no peer has one yet, the peers
         # are in their first computation too, so this warm-up delays nobody.

@@ -112,6 +112,7 @@ class _RepetitionCheck:
 
     def _end_check(self) -> None:
         self.phase, self._context.is_check_due = CheckPhase.ENDED, False
+        self._context.has_passed_check = True
 
     def _describe_finding(self) -> str:
         observation, differences = self._finding
@@ -136,12 +137,20 @@ class _RepetitionCheck:
 
 
 class MemberCheck(_RepetitionCheck):
-    """Checks a group that was admitted without a warm-up, as at a resume or after a rollback."""
+    """Checks a group that was admitted without a warm-up, as at a start or after a rollback."""
 
     def __init__(self, context: GroupContext) -> None:
         super().__init__(
             context, CheckPhase.REPETITION_DUE if context.is_check_due else CheckPhase.ENDED
         )
+
+    def is_required(self, step: int) -> bool:
+        """Return whether the check must precede a contribution to `step`, as in a new job."""
+        context = self._context
+        is_new_job = step == 1 and context.has_warmup_check and not context.has_passed_check
+        if is_new_job and self.phase is CheckPhase.ENDED:
+            self.phase = CheckPhase.REPETITION_DUE
+        return self.phase is not CheckPhase.ENDED
 
     def _start_confirmation(self) -> None:
         self._request_results(

@@ -56,6 +56,7 @@ class CallbackStates:
         self._submitted_states = self._startup_states
         """They differ from `_step_start_states` by the hooks that a warm-up runs too."""
         self._skipped = SkippedCallbacks(loop.replica.settings.data_directory)
+        loop.restarts_initial_check &= self._skipped.is_empty
 
     def _list_callbacks(self) -> list[Any]:
         return [each for each in self._trainer.callbacks if not isinstance(each, Timer)]

@@ -37,6 +37,10 @@ class SkippedCallbacks:
         if header == self._header:
             self._state_keys = state_keys
 
+    @property
+    def is_empty(self) -> bool:
+        return not self._state_keys
+
     def add_callback(self, state_key: str) -> None:
         self._state_keys = sorted({*self._state_keys, state_key})
         try:

@@ -1,13 +1,14 @@
 """A model, its optimizers and its schedulers as the core's state and `apply_update`."""
 
 import math
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, nullcontext
 from typing import Any
 
 import numpy as np
 from torch import Tensor, nn
 from torch.optim import Optimizer
+from torch.utils._pytree import tree_leaves
 
 from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.state.block_sums import offer_sums
@@ -161,6 +162,23 @@ class TrainingState:
 
     def runs_user_code(self) -> bool:
         return bool(self.optimizers.containers) or any(s.runs_user_code() for s in self._steps)
+
+    def list_restored_attributes(self) -> dict[Optimizer, Collection[str]]:
+        """Return the attributes of each optimizer that its `state_dict()` restores."""
+        members = {step.optimizer: step.state.restored_attributes for step in self._steps}
+        return {**dict.fromkeys(self.optimizers.containers, ()), **members}
+
+    def list_saved_objects(self) -> list[object]:
+        """Return the objects and tensors whose contents a heal or a resume restores."""
+        objects = [*self.auxiliary.schedulers.members, *self.parameters.named.values()]
+        for module in self.parameters.model.modules():
+            names = module._buffers.keys() - module._non_persistent_buffers_set
+            objects += [module._buffers[name] for name in names]
+        for optimizer in self.optimizers.members:
+            states = [*optimizer.state.values()]
+            objects += [optimizer.state, optimizer.param_groups, *optimizer.param_groups, *states]
+            objects += tree_leaves(states)
+        return objects
 
     def find_state_owners(self) -> dict[str, str]:
         """Return the parameter of each optimizer tensor that has a parameter's shape."""

@@ -281,6 +281,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         epoch = max(0, loop.completed_index - 1) // self._epoch_step_count
         if not loop.is_warmup and epoch != self._started_epoch:
             self._started_epoch = epoch
+            loop.end_epoch()
             self._repeat_callbacks(loop, "on_epoch_begin", epoch * self._epoch_step_count)
             self._begin_dataset_epoch(loop, epoch)
         if loop.has_epilogue:
@@ -315,6 +316,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         epoch, offset = divmod(loop.completed_index, self._epoch_step_count)
         if epoch and not offset and not loop.is_warmup:
             self._started_epoch = epoch
+            loop.end_epoch()
             self._call_start_callbacks(loop, "on_epoch_begin", loop.completed_index)
             self._begin_dataset_epoch(loop, epoch)
         while True:

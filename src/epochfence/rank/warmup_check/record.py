@@ -9,7 +9,7 @@ from epochfence.rank.warmup_check.samples import ResultSample
 
 logger = logging.getLogger(__name__)
 FILE_NAME = "warmup-check.json"
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 
 class CheckRecord(msgspec.Struct, frozen=True):
@@ -23,8 +23,6 @@ class CheckRecord(msgspec.Struct, frozen=True):
     """Two new processes have computed different results from the same inputs."""
     do_members_differ: bool = False
     """A probe has shown noise or a dependence on the group, so another one would only cost time."""
-    has_failed_trial: bool = False
-    """The program has raised an exception in a trial, as it would in each further one."""
     format: int = FORMAT_VERSION
 
 

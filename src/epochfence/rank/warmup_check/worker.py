@@ -17,7 +17,6 @@ from epochfence.rank.warmup_check import exchange, samples
 from epochfence.rank.warmup_check.exchange import SampleRequest, SampleResponse
 from epochfence.rank.warmup_check.record import FILE_NAME, CheckRecord, read_record, write_record
 from epochfence.rank.warmup_check.samples import ComputationInputs, RawSample, ResultSample
-from epochfence.rank.warmup_check.trials import TrialSeries
 from epochfence.state.gradients import Gradients
 from epochfence.system.program_sources import compute_program_digest
 from epochfence.transport.credentials import Token
@@ -64,7 +63,6 @@ class WarmupCheckWorker:
         self._has_partial_warmups = settings.has_partial_warmups
         self._path, self._program_digest = settings.data_directory / FILE_NAME, ""
         self._record_lock, self._do_members_differ = threading.Lock(), False
-        self.has_failed_trial = False
         self._stored_inputs: ComputationInputs | None = None
         """Those of the previous process's first repetition."""
         if self.is_enabled:
@@ -74,7 +72,6 @@ class WarmupCheckWorker:
                 if record.refusal:
                     raise ProgramRefusedError(f"{record.refusal} (recorded in {self._path})")
                 self._do_members_differ = record.do_members_differ
-                self.has_failed_trial = record.has_failed_trial
                 if record.first_repetition:
                     self._stored_inputs = record.first_repetition.inputs
         self._tensor_names: list[str] | None = None
@@ -84,7 +81,6 @@ class WarmupCheckWorker:
         self._history = deque[_Computation](maxlen=MAX_SAMPLE_COUNT)
         self._repetitions: list[ResultSample] = []
         """The results of the latest consecutive repetitions of one warm-up."""
-        self.trials = TrialSeries(has_siblings=settings.group_size > 1)
         self._compute_seconds = 0.0
         self._next_probe_step = 0
         self._cancelled = threading.Event()
@@ -96,14 +92,15 @@ class WarmupCheckWorker:
         self._cancelled = threading.Event()
 
     def align_repetition(self, command: ranks.Compute) -> ranks.Compute:
-        """Repeat the previous process's contributor count, which its own restart may have changed.
+        """Repeat the previous process's inputs, which its own restart may have changed.
 
-        With another count the two results are not comparable, and the process restarts again.
+        With other inputs the two results are not comparable, and the process restarts again.
         """
         stored = self._stored_inputs
         is_repetition = command.is_check and command.probed_group is None
         if stored and stored.step == command.step and is_repetition:
-            return replace(command, contributor_count=stored.contributor_count)
+            batch_index, count = stored.batch_index, stored.contributor_count
+            return replace(command, batch_index=batch_index, contributor_count=count)
         return command
 
     # Sampling.
@@ -140,13 +137,8 @@ class WarmupCheckWorker:
         own = computation.encode_sample()
         is_continued = len(self._history) > 1 and self._history[-2].command.is_check
         earlier = self._repetitions if is_continued else []
-        series = self._repetitions = [sample for sample in earlier if sample.inputs == own.inputs]
-        if self.trials.is_trial(computation.command):
-            outcome, differences = self.trials.finish_trial(series, own), tuple[str, ...]()
-        else:
-            series.append(own)
-            outcome, differences = samples.classify_repetitions(series)
-            outcome = self.trials.review_series(series, outcome)
+        self._repetitions = [*(sample for sample in earlier if sample.inputs == own.inputs), own]
+        outcome, differences = samples.classify_repetitions(self._repetitions)
         self._send_reply(ranks.WarmupCompared(computation.command.request_id, outcome, differences))
 
     # Serving samples.
@@ -186,17 +178,18 @@ class WarmupCheckWorker:
         record, own, digest = read_record(self._path), self._repetitions[0], self._program_digest
         stored, outcome = record.first_repetition, CheckOutcome.INCOMPLETE
         is_new = len(self._history) == len(self._repetitions)
+        is_comparable = is_new and stored is not None and stored.inputs == own.inputs
+        if is_new and not is_comparable:  # Every rank's next process repeats these inputs.
+            self._update_record(first_repetition=own)
         if samples.classify_repetitions(self._repetitions)[0] is CheckOutcome.EQUAL:
             outcome = CheckOutcome.EQUAL  # The ranks whose results vary decide.
         elif record.is_noisy and record.program_digest == digest:
             outcome = CheckOutcome.DIFFERENT
-        elif is_new and stored == own:
+        elif is_comparable and stored == own:
             outcome = CheckOutcome.EQUAL
-        elif is_new and stored and stored.inputs == own.inputs:
+        elif is_comparable:
             outcome = CheckOutcome.DIFFERENT
-            self._update_record(first_repetition=None, is_noisy=True)
-        elif is_new:
-            self._update_record(first_repetition=own)
+            self._update_record(is_noisy=True)
         self._send_reply(ranks.WarmupCompared(command.request_id, outcome))
 
     def compare_samples(self, command: ranks.CompareWarmup | ranks.CompareMembers) -> None:
@@ -257,9 +250,6 @@ class WarmupCheckWorker:
         if not self._do_members_differ:
             self._do_members_differ = True
             self._update_record(do_members_differ=True)
-
-    def record_failed_trial(self) -> None:
-        self._update_record(has_failed_trial=True)
 
     def record_refusal(self, reason: str) -> None:
         self._update_record(refusal=reason)

@@ -1,0 +1,255 @@
+"""Refuses a step whose results depend on a stale read of a module attribute.
+
+A *trial* is a warm-up on the step's own batches, in which the dirty attributes have their initial
+values. It precedes the step if the previous one has predicted a stale read. Otherwise it follows
+the step, whose submission waits for it. The job gets only the step's own results.
+"""
+
+import logging
+import weakref
+from collections.abc import Callable, Collection, Mapping
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass, field, replace
+from typing import Any, NamedTuple, SupportsFloat
+
+from torch import nn
+
+from epochfence.errors import EpochfenceError, StepRefusedError
+from epochfence.member.replica import Replica as CoreReplica
+from epochfence.protocol.steps import Step
+from epochfence.state.metrics import Metrics, validate_weight
+from epochfence.state.sparse import copy_gradient
+from epochfence.torch.checks import step_results
+from epochfence.torch.checks.attribute_record import (
+    ATTRIBUTES_KEY,
+    create_empty_record,
+    decode_record,
+    pack_record,
+)
+from epochfence.torch.checks.module_state import ModuleStateGuard, create_refusal, describe_paths
+from epochfence.torch.checks.step_results import Summary
+from epochfence.torch.checks.variables import SavedObjects
+from epochfence.torch.parallel.rank_votes import RankVotes
+from epochfence.torch.training_state import TrainingState
+
+logger = logging.getLogger(__name__)
+WARNING_TRIAL_COUNT = 8
+_ended_steps = weakref.WeakKeyDictionary[nn.Module, int]()
+"""By model, the step on which this process has closed its last Replica."""
+
+
+class StepSubmission(NamedTuple):
+    contribution: dict[str, Any]
+    metrics: Metrics | None
+    weight: SupportsFloat | None
+
+
+@dataclass
+class _Trial:
+    reset_paths: set[str]
+    submission: StepSubmission | None = None
+    """That of the step, if the trial follows it."""
+    results: dict[int, Summary] = field(default_factory=dict)
+    has_begun: bool = False
+    is_finished: bool = False
+
+
+class StepTrials:
+    def __init__(
+        self,
+        core: CoreReplica,
+        state: TrainingState,
+        votes: RankVotes,
+        saved: SavedObjects,
+        derived_attributes: Collection[str],
+    ) -> None:
+        self._core, self._state, self._votes = core, state, votes
+        self.guard = ModuleStateGuard(state.parameters.model, saved, derived_attributes)
+        self._is_framework = core.settings.has_partial_warmups
+        """A framework repeats a step only after its first computation, from `begin_batches`."""
+        self._previous_replica_step = _ended_steps.get(state.parameters.model, -1)
+        self._decoded: tuple[str, Mapping[str, str]] = "", {}
+        self._packed: tuple[Mapping[str, str], Any] = {}, create_empty_record()
+        self._step: Step | None = None
+        self._is_discarded = self._is_trial_expected = False
+        self._trial: _Trial | None = None
+        self._trial_count = self._part_index = 0
+        self._results: dict[int, Summary] = {}
+        """Those of the step's batches and of its submission, as far as a trial may need them."""
+        self._untested_paths: set[str] = set()
+        self._substitution = ExitStack()
+        self.repeated_step: Step | None = None
+        """The next computation belongs to this step, which the core has already yielded."""
+
+    @property
+    def is_in_trial(self) -> bool:
+        return self._trial is not None and not self._trial.is_finished
+
+    def _read_statuses(self, step_index: int) -> Mapping[str, str]:
+        if step_index <= self._previous_replica_step + 1:
+            return {}  # The program has repeated its assignments between the two Replicas.
+        text = str(self._state.auxiliary.program_values.get(ATTRIBUTES_KEY, ""))
+        if text != self._decoded[0]:
+            self._decoded = text, decode_record(text, self._core._stage, self.guard.scanner.modules)
+        return self._decoded[1]
+
+    def end_loop(self, step_index: int) -> None:
+        """`step_index` is the last step of the loop."""
+        self._substitution.close()
+        self.guard.end_loop(self._read_statuses(step_index + 1))
+
+    def begin_step(self, step: Step, *, is_discarded: bool, is_inside_loop: bool) -> Step:
+        """Return what the program computes next."""
+        self._substitution.close()
+        self._step, self._part_index = step, 0
+        if self.repeated_step is None:
+            self._trial = None
+        if not self.is_in_trial:
+            self.repeated_step, self._results, self._is_discarded = None, {}, is_discarded
+            statuses = self._read_statuses(step.index)
+            self.guard.begin_step(
+                step.index, statuses, is_warmup=is_discarded, is_inside_loop=is_inside_loop
+            )
+            # Sibling ranks agree on `step`, but not always on `is_discarded`.
+            if self._is_trial_expected and not (self._trial or step.is_warmup):
+                self._trial, self.repeated_step = _Trial(self.guard.list_reset_paths()), step
+        if not self.is_in_trial:
+            return step
+        if not self._is_framework:
+            self._reset_attributes()
+        return replace(step, is_warmup=True)
+
+    def begin_framework_batches(self) -> None:
+        """The program's code runs on after the submission, and must not see a trial's values."""
+        if self._trial and self.is_in_trial and not self._trial.has_begun:
+            self._reset_attributes()
+
+    def _reset_attributes(self) -> None:
+        assert self._trial is not None
+        paths, self._trial.has_begun = self._trial.reset_paths, True
+        self._substitution.enter_context(self.guard.use_initial_values(paths))
+
+    def _collect_results(
+        self,
+        collect: Callable[[], dict[str, Any]],
+        weight: SupportsFloat | None,
+        *,
+        is_compared: bool,
+    ) -> dict[str, Any]:
+        self._part_index += 1
+        if not (is_compared or self._trial):
+            return collect()
+        auxiliary, objects = self._state.auxiliary, self._state.auxiliary.format_objects().items()
+        summary: Summary = {
+            "param_groups": auxiliary.format_options(),
+            "the scheduler": auxiliary.format_schedule(),
+            "the weight": None if weight is None else validate_weight(weight),
+            **{
+                f"state[{n!r}]": text
+                for n, text in objects
+                if n not in auxiliary.job_specific_names
+            },
+        }
+        contribution = collect()
+        results = self._trial.results if self._trial and self.is_in_trial else self._results
+        results[self._part_index] = step_results.summarize_contribution(contribution) | summary
+        return contribution
+
+    def collect_batch(
+        self, collect: Callable[[], dict[str, Any]], weight: SupportsFloat | None
+    ) -> dict[str, Any]:
+        """Wraps the collection of one batch in a loop with `accumulate`."""
+        is_compared = not (self._trial or self._is_discarded) and self.guard.find_untested_paths()
+        return self._collect_results(collect, weight, is_compared=bool(is_compared))
+
+    def _is_base_undone(self) -> bool:
+        """The ranks may have undone the previous step between the two computations."""
+        with suppress(StepRefusedError):
+            self._core._wait_for_outcome()
+        return self._core._is_step_discarded
+
+    def _compare_results(self, trial: _Trial) -> None:
+        self._trial_count, paths = self._trial_count + 1, self._untested_paths & trial.reset_paths
+        if self._is_discarded or not all(map(step_results.is_finite, self._results.values())):
+            self._untested_paths = set()  # The job uses neither result.
+            return
+        is_on_host = self._state.parameters.device.type == "cpu"
+        tolerance = step_results.HOST_TOLERANCE if is_on_host else step_results.DEVICE_TOLERANCE
+        for index, expected in self._results.items():
+            actual = trial.results.get(index, {})
+            if differences := step_results.list_differences(actual, expected, tolerance):
+                if self._is_base_undone():
+                    return
+                raise create_refusal(
+                    paths or trial.reset_paths,
+                    f"step {self._step and self._step.index} reads it: with the initial value, "
+                    f"its result differs in {differences[0]}",
+                )
+        self.guard.record_passed_trial(paths)
+        self._untested_paths = self._untested_paths - paths
+        if self._trial_count == WARNING_TRIAL_COUNT and paths:
+            logger.warning(
+                "steps read %s as earlier steps have left it, so each new value makes this group "
+                "compute a step twice; if no gradient depends on it, name it in "
+                "derived_attributes=",
+                describe_paths(paths),
+            )
+
+    def _add_record(self, submission: StepSubmission) -> StepSubmission:
+        if (statuses := self.guard.create_statuses()) != self._packed[0]:
+            self._packed = statuses, pack_record(statuses, self._core._stage)
+        self._trial = self.repeated_step = None
+        submission.contribution[ATTRIBUTES_KEY] = self._packed[1]
+        return submission
+
+    def _finish_trial(self, trial: _Trial) -> StepSubmission | None:
+        assert trial.has_begun or self._core._is_step_discarded
+        trial.is_finished = True
+        self._substitution.close()
+        if trial.submission is None:
+            return None
+        self._compare_results(trial)
+        return self._add_record(trial.submission)
+
+    def finish_step(
+        self,
+        collect: Callable[[], dict[str, Any]],
+        weight: SupportsFloat | None,
+        prepare_submission: Callable[[dict[str, Any]], StepSubmission],
+    ) -> StepSubmission | None:
+        """Return None if the step needs another computation before its submission."""
+        if (trial := self._trial) and self.is_in_trial:
+            self._collect_results(collect, weight, is_compared=True)
+            return self._finish_trial(trial)
+        is_contributed = not self._is_discarded and (weight is None or validate_weight(weight) > 0)
+        paths = self._untested_paths = self.guard.finish_computation(is_contributed=is_contributed)
+        if lost_paths := [path for path in paths if not self.guard.scanner.is_resettable(path)]:
+            raise create_refusal(lost_paths, "it is too large for a test with its initial value")
+        contribution = self._collect_results(collect, weight, is_compared=bool(paths))
+        if trial:
+            self._compare_results(trial)
+        is_expected = not self._is_framework and self.guard.is_trial_expected()
+        flags = bool(self._untested_paths), is_expected
+        is_due, self._is_trial_expected = self._votes.combine_flags(*flags)
+        submission = prepare_submission(contribution)
+        if not is_due:
+            return self._add_record(submission)
+        # The trial's backward pass may reuse the memory of the gradients.
+        arrays = {key: copy_gradient(value) for key, value in submission.contribution.items()}
+        metrics = None if submission.metrics is None else dict(submission.metrics)
+        held = StepSubmission(arrays, metrics, submission.weight)
+        self._trial, self.repeated_step = _Trial(self.guard.list_reset_paths(), held), self._step
+        return None
+
+    def close(self, error: BaseException | None) -> EpochfenceError | None:
+        """Return the refusal of a program that has raised `error` in a trial."""
+        trial = self._trial if self._trial and self._trial.has_begun and self.is_in_trial else None
+        self._substitution.close()
+        self.guard.recorder.close()
+        executor, model = self._core._executor, self._state.parameters.model
+        if error is None:
+            _ended_steps[model] = min(executor.final_step, self._core._get_state_step(executor))
+        if trial and isinstance(error, Exception) and not isinstance(error, EpochfenceError):
+            finding = f"a repetition of the step with the initial value has raised {error!r}"
+            return create_refusal(trial.reset_paths, finding) if trial.reset_paths else None
+        return None
