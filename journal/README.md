@@ -12,6 +12,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 ### Protocol and recovery
 
 - [A crash between the all-reduce and the acknowledgement](applied-steps.md)
+- [A job on copied directories continues under a new id](copies-continue-under-a-new-id.md)
 - [A proof holds at one instant](stale-evidence.md)
 - [Aggregators](aggregators.md)
 - [Bad batches](quarantine.md)
@@ -21,6 +22,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Large groups and reconnect storms](large-groups-and-reconnect-storms.md)
 - [Late groups](late-groups.md)
 - [One commit path](commit-path.md)
+- [One derivation of the job's head](one-derivation-of-the-head.md)
 - [One leader per group, always](group-leader.md)
 - [Programs name their stages](named-stages.md)
 - [Recovery and epoch changes](recovery.md)
@@ -241,6 +243,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [An emptied final export is not replaced](empty-final-export.md)
 - [An export beside a rollback deleted the new history's checkpoint](rollback-export-deletes-checkpoint.md)
 - [An export failed during a resume or a shrink](export-during-resume-or-shrink.md)
+- [An export had an older or an abandoned step](export-had-another-step.md)
 - [An export ignored its timeout while sources were silent](export-timeout-with-silent-sources.md)
 - [An export never learned of groups that reported after its grant](export-lacked-later-sources.md)
 - [An export of 0.4.0 kept a layer frozen](old-export-kept-layers-frozen.md)
@@ -452,6 +455,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A frozen group was not restarted after a service restart](frozen-group-after-service-restart.md)
 - [A hard-linked backup kept the reserve from freeing a full disk](backup-pins-reserve.md)
 - [A hard-linked backup shares the job's lock files (open)](linked-backup-shares-lock-files.md)
+- [A job continued from old disks although its store had later steps](store-had-another-history.md)
 - [A job from a restored backup wrote no checkpoint or model](restored-backup-wrote-no-outputs.md)
 - [A kill during the last checkpoint finished the job without it](kill-during-last-checkpoint.md)
 - [A launcher exited if its service was killed before it listened](service-killed-before-listening.md)
@@ -461,12 +465,14 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A recovery refused the groups that it waited for](recovery-refused-the-groups-it-awaited.md)
 - [A replaced machine forked the job](replaced-machine-forked-the-job.md)
 - [A restart after a forced recovery needs another force (open)](second-force-after-a-restart.md)
+- [A restart of the service forgot a detected fork](restart-forgot-a-fork.md)
 - [A restored backup returned the abandoned history's best checkpoint](restored-backup-adopted-abandoned-best.md)
 - [A resume changed a backup made with `cp -al`](hard-linked-backup.md)
 - [A resumed job was killed in a first computation that had become slow](resumed-first-computation-killed.md)
 - [A rollback to step 0 and `load_export` lost state](requires-grad-not-restored.md)
 - [A run ends without its last checkpoint on a full disk without a reserve](last-checkpoint-on-a-full-disk-without-a-reserve.md)
 - [A run with a changed `apply_update` saved steps that no program could replay](changed-update-lost-head-checkpoint.md)
+- [A run without steps forgot its settings](run-without-steps-forgot-settings.md)
 - [A run's last checkpoint did not use the reserve](last-checkpoint-ignored-reserve.md)
 - [A service restart made a healthy launcher give up](service-restart-revived-crash-count.md)
 - [A service that received only small packets blocked a takeover](small-packets-blocked-a-takeover.md)
@@ -478,6 +484,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A standby that failed to start was never retried](standby-never-retried.md)
 - [A standby used the previous job's directory](standby-directory-of-previous-job.md)
 - [A standby with an earlier job's log never takes over (open)](standby-with-an-earlier-jobs-log.md)
+- [A stored job restarted as a new one](stored-job-restarted-as-new.md)
+- [A superseded service deleted a cordoned machine's stripes](stale-retention-deleted-stripes.md)
 - [A takeover lost the job's settings and run id](settings-lost-at-takeover.md)
 - [A very fast restart copied a snapshot instead of replaying](fast-restart-copies-snapshot.md)
 - [A waiting `resize` or `rollback` misses a takeover](operation-missed-a-takeover.md)
@@ -496,6 +504,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Five slow syncs deleted every restore point](slow-disk-deleted-restore-points.md)
 - [Groups that were never admitted blocked a resume](unadmitted-groups-blocked-a-resume.md)
 - [Intact restore points were deleted as missing](restore-points-deleted-as-missing.md)
+- [Intact uploads could not be used](uploads-were-unreachable.md)
 - [No standby could take over after a power loss](no-takeover-without-group-count.md)
 - [One force dropped a saved step, and a replaced job's disk joined the new job](one-force-dropped-a-saved-step.md)
 - [One full disk deleted the retained checkpoints on all disks](one-full-disk-deleted-all-copies.md)
