@@ -42,23 +42,25 @@ def describe_missing_copies(status: "Status") -> str | None:
 class CopyProgress:
     """Prints each change of what a departure waits for."""
 
-    def __init__(self, subject: str) -> None:
-        self._subject = subject
+    def __init__(self, subject: str, *, is_forced: bool) -> None:
+        self._subject, self._is_forced = subject, is_forced
         self.missing_copies: str | None = None
 
     def report_status(self, status: "Status") -> None:
+        if self._is_forced:
+            return
         previous, self.missing_copies = self.missing_copies, describe_missing_copies(status)
         if self.missing_copies not in (None, previous):
             print(f"waiting for copies: {self.missing_copies}", file=sys.stderr)
 
     def confirm_departure(
-        self, service: "tuple[Sequence[Address], Credentials]", deadline: float, *, is_forced: bool
+        self, service: "tuple[Sequence[Address], Credentials]", deadline: float
     ) -> None:
-        """Return once the disk may be erased, or with `is_forced` after a warning."""
+        """Return once the disk may be erased, or at once with a warning if it is forced."""
         from epochfence.transport.client import fetch_status
 
         advice = f"keep the data directory of {self._subject}, and do not erase it"
-        if is_forced:
+        if self._is_forced:
             text = f"--force does not wait for the copies of the job's data; {advice}"
             print(f"epochfence: warning: {text}", file=sys.stderr)
             return

@@ -46,8 +46,8 @@ def execute_cordon(
         if result and not (result.is_retryable and time.monotonic() < retry_deadline):
             text = get_result_text(result)
             if result.is_copy_pending:
-                progress = CopyProgress(f"machine {request.name}")
-                progress.confirm_departure(service, deadline, is_forced=request.force)
+                progress = CopyProgress(f"machine {request.name}", is_forced=request.force)
+                progress.confirm_departure(service, deadline)
             return text
         time.sleep(RETRY_SECONDS)
     raise TimeoutError(

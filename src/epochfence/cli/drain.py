@@ -30,7 +30,8 @@ def _execute_drain(quorum: str, token_file: Path | None, request: "Drain", timeo
     status = fetch_status(addresses, credentials)
     if status.job_id:  # The handshake refuses another job that starts at the same address.
         credentials.learn_job_id(get_lineage_id(status.job_id))
-    service, progress = (addresses, credentials), CopyProgress(f"group {request.group}")
+    service = (addresses, credentials)
+    progress = CopyProgress(f"group {request.group}", is_forced=request.force)
     is_request_due, is_repeated, is_unknown = True, False, False
     while time.monotonic() < deadline:
         with suppress(OSError):
@@ -62,7 +63,7 @@ def _execute_drain(quorum: str, token_file: Path | None, request: "Drain", timeo
     assert result is not None
     text = get_result_text(result)
     if result.is_copy_pending:
-        progress.confirm_departure(service, deadline, is_forced=request.force)
+        progress.confirm_departure(service, deadline)
     return text
 
 
