@@ -122,6 +122,9 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Cursors of stateful streams](stream-cursors.md)
 - [Detecting a program's undeclared state](undeclared-state-checks.md)
 - [Refusing a process that lacks a changed module attribute](module-attribute-trials.md)
+- [A changed attribute, mode, counter or generator was lost in a fault](stale-module-attributes.md)
+- [Trials after stale reads](stale-read-trials.md)
+- [A hook or an optimizer saved steps that no replay could repeat](unreplayable-updates.md)
 - [DiLoCo](diloco.md)
 - [Refusing the read instead of following the value](framework-declared-reads.md)
 - [Running a framework's loop on a Replica](framework-integrations.md)

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import torch
+from jobs.known_issues import BrokenPromiseError, parametrize_trigger
 from torch import nn
 
 from epochfence.errors import ConfigurationError
@@ -288,6 +289,17 @@ def test_process_with_a_cache_continues_after_missed_steps(create_process, run_s
         process = second if index % 4 < 2 else first
         actual.append(process.compute_step(index, batch_indexes[index - 1]))
     assert actual == compute_plain_gradients(run_step, batch_indexes)
+
+
+@parametrize_trigger("saved_step", 3, 2, "no trial has tested the first change of the cache")
+def test_cache_resumes_after_its_first_change(create_process, saved_step):
+    process = create_process(values := {}, fill_mask_per_batch)
+    for index in range(1, saved_step + 1):
+        process.compute_step(index, batch_index=index > 1)
+    try:
+        assert create_process(values, fill_mask_per_batch).compute_step(saved_step + 1) == 4
+    except ConfigurationError as error:
+        raise BrokenPromiseError(error) from error
 
 
 def test_cache_that_each_step_has_refilled_resumes(create_process):
