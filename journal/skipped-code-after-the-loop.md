@@ -16,9 +16,11 @@ A launcher now expects a group that only waits for a remote rank for 60 s, and o
 
 **Test.** `test_group_whose_restart_outlasts_the_close_timeout_runs_to_its_end`, `test_job_ends_although_a_restarted_group_is_still_starting`, `test_only_a_group_with_the_best_checkpoint_returns`.
 
-**Not fixed.** These were analysed, but no code was tried.
+**Not fixed.** Code was tried only for the first of these.
 
 - A batch that fails in the last steps stays pending. A quarantine at the end would rest on one failure, and make later runs skip a batch that a faulty machine had failed. A verdict needs attempts in further steps.
+  A prototype retried a non-finite batch on other groups within the last step, while most other batches passed. With 3 groups and 12 steps, it quarantined 6 of the last 21 batches in turn, against none before.
+  It missed those of steps 9 to 11, which no revision follows, and crashing ones. Its attempts also lie milliseconds apart, for which [an earlier attempt](rejected-batches-left-pending.md) was withdrawn.
 - A restart trains beyond a decision that only a lost variable held. The service sees the same calls as from a program that crashed in an evaluation between two `iter_steps` calls, so a refusal would end each such correct job.
 - A repeated command resumes a stage that `request_stop` had ended. A stop at a time limit looks the same, and must resume. Telling them apart needs a new declaration.
 - The machine of Accelerate's main process is lost after the last step. Its launcher is lost too, so only the scheduler sees the failure. If that launcher survives, it exits with 8.

@@ -3,6 +3,7 @@
 import dataclasses
 
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
 from scenarios.test_witness import start_job, stop_job
 
 from epochfence.quorum.store.coordinator import MIN_FINAL_RETRY_SECONDS
@@ -116,6 +117,14 @@ def test_stop_uploads_to_an_emptied_store():
     stop_job(runner)
     assert store.index.uploads[-1].step == runner.job.invariants.saved_step
     assert not store.index.is_sealed and "but not sealed" in get_last_step(runner).store_error
+
+
+@parametrize_trigger("is_emptied", False, True, "no epoch names the new index as the witness")
+def test_stop_seals_a_new_index(is_emptied):
+    runner, store = start_job()
+    store.index = None if is_emptied else store.index
+    stop_job(runner)
+    check_promise(store.index.is_sealed)
 
 
 def test_failed_upload_makes_the_service_read_the_index_again():
