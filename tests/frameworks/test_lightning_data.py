@@ -8,6 +8,7 @@ from torch.utils.data import BatchSampler, DataLoader, DistributedSampler, Seque
 
 from epochfence import ConfigurationError
 from epochfence.lightning import EpochfenceStrategy
+from epochfence.lightning.datamodule_state import DataModuleState
 
 SAMPLES = list(range(16))
 
@@ -139,3 +140,13 @@ def test_job_that_has_saved_no_datamodule_state_resumes(tmp_path):
     job = ScriptJob(tmp_path, train_curriculum)
     assert job.run_groups(max_epochs=1, has_state=False) == [[4, 1]]
     assert job.run_groups(max_epochs=2) == [[4 + 12 + 13 + 14 + 15, 16]]
+
+
+@pytest.mark.parametrize("split", [list(range(100_000)), range(10)])
+def test_datamodule_state_that_cannot_be_saved_is_refused(split):
+    class SplitData(lightning.LightningDataModule):
+        def state_dict(self):
+            return {"split": split}
+
+    with pytest.raises(ConfigurationError, match=r"SplitData\.state_dict.*what training changes"):
+        DataModuleState(SplitData())
