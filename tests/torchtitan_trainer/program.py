@@ -57,7 +57,9 @@ class RecordingMixin:
             initialize_weights(part)
         metrics = self.metrics_processor
         if not self.parallel_dims.pp_enabled or self.pp_has_last_stage:
-            metrics.logger.log = lambda values, step: write_record("log", step=step, **values)
+            metrics.logger.log = lambda values, step: write_record(
+                "log", step=step, ntokens_seen=self.ntokens_seen, **values
+            )
         super().train()
         for part in self.model_parts:
             for name, tensor in part.state_dict().items():

@@ -36,6 +36,7 @@ class Case:
     job_arguments: tuple[str, ...] = ()
     group_count: int = 2
     """Of two groups, the killed one is restarted. Of three, the others take over its batches."""
+    audit_interval: int = 0
 
 
 CASES = {
@@ -43,6 +44,7 @@ CASES = {
         2, 2, 2, job_arguments=("--parallelism.tensor_parallel_degree=2",)
     ),
     "llama_sharded_with_validation": Case(2, 2, 2, 1, VALIDATION),
+    "llama_audited": Case(1, 1, 2, 1, VALIDATION, audit_interval=STEP_COUNT),
     "deepseek_with_a_lost_group": Case(1, 1, 5, 1, (DEEPSEEK,), group_count=3),
     "deepseek_expert_parallel": Case(
         2, 2, 2, 1, (DEEPSEEK, "--parallelism.expert_parallel_degree=2")
@@ -81,6 +83,7 @@ def run_case(workspace, case):
     _, quorum = workspace.start_service(
         case.group_count,
         f"--batches-per-step={case.batches_per_step}",
+        f"--audit-interval={case.audit_interval}",
         "--heartbeat-timeout=60",
     )
     environment = {"EPOCHFENCE_QUORUM": quorum, "EPOCHFENCE_DATA_DIR": "data"}
@@ -107,6 +110,8 @@ def test_job_equals_torchtitan_through_a_kill(workspace, case):
             keys = COMPARED_KEYS - {VALIDATION_KEY} if group == 1 else COMPARED_KEYS
             for key in keys & expected_logs[step].keys():
                 assert log[key] == pytest.approx(expected_logs[step][key], rel=1e-4), (step, key)
+            if not case.job_arguments:  # It counts the tokens of one data-parallel rank.
+                assert log["ntokens_seen"] == expected_logs[step]["ntokens_seen"]
         assert tensors.keys() == expected_tensors.keys()
         for name, expected in expected_tensors.items():
             tolerance = 0 if "expert_bias" in name else 1e-4

@@ -52,6 +52,8 @@ class Trainer(torchtitan.train.Trainer):  # type: ignore[misc]
             self.gradient_accumulation_steps if stream_count is None else stream_count
         )
         self._replica_options = replica_options
+        self._unreported: tuple[Step, float, float] | None = None
+        """The last submitted step, with its maximum loss and learning rate."""
 
     @property
     def train_spec(self) -> Any:
@@ -117,7 +119,7 @@ class Trainer(torchtitan.train.Trainer):  # type: ignore[misc]
         validation.validate_batch_count(
             step, config.training.global_batch_size, self.gradient_accumulation_steps
         )
-        self.step = step.index
+        self.step, self.ntokens_seen = step.index, self._count_local_tokens(step)
         self.gc_handler.run(step.index)
         learning_rate = self.lr_schedulers.schedulers[0].get_last_lr()[0]
         losses, load_start = [], time.perf_counter()
@@ -126,15 +128,22 @@ class Trainer(torchtitan.train.Trainer):  # type: ignore[misc]
             metrics.ntokens_since_last_log += labels.numel()
             losses.append(self._accumulate_batch(step, inputs, labels))
             load_start = time.perf_counter()
+        is_audit = step.is_warmup and replica._core._get_unsubmitted_step().is_audited
         replica.submit_gradients()
+        if not is_audit:  # An audited step is saved only after the iteration of its audit.
+            self._unreported = None if step.is_warmup else (step, max(losses), learning_rate)
+        if self._unreported:
+            self._report_step(*self._unreported)
+
+    def _report_step(self, step: Step, max_loss: float, learning_rate: float) -> None:
+        config, replica, metrics = self.job_config, self.replica, self.metrics_processor
         is_logged = metrics.should_log(step.index)
         is_validated = config.validation.enable and self.validator.should_validate(step.index)
-        if step.is_warmup or not (is_logged or is_validated):
+        if not (is_logged or is_validated) or replica.wait_for_saved_step() != step.index:
             return
-        if replica.wait_for_saved_step() != step.index:  # It was aborted, and is repeated.
-            return
+        self._unreported = None
         if is_logged:
-            self._log_step(step, max(losses), learning_rate)
+            self._log_step(step, max_loss, learning_rate)
         if is_validated:
             with replica.use_saved_state():
                 self.validator.validate(self.model_parts, step.index)
@@ -162,16 +171,21 @@ class Trainer(torchtitan.train.Trainer):  # type: ignore[misc]
         self.replica.accumulate_gradients(metrics={"loss": loss}, weight=weight)
         return float(loss)
 
+    def _count_local_tokens(self, step: Step) -> int:
+        """Return one data-parallel rank's tokens in all groups, up to the end of `step`."""
+        training = self.job_config.training
+        batch_count = step.consumed_batch_count + step.batch_count
+        return int(batch_count * training.local_batch_size * training.seq_len)
+
     def _log_step(self, step: Step, max_loss: float, learning_rate: float) -> None:
-        training, dims = self.job_config.training, self.parallel_dims
-        batch_size = training.local_batch_size * dims.dp_replicate * dims.dp_shard
-        sample_count = (step.consumed_batch_count + step.batch_count) * batch_size
+        dims = self.parallel_dims
+        token_count = self._count_local_tokens(step) * dims.dp_replicate * dims.dp_shard
         self.metrics_processor.log(
             step.index,
             self.replica.metrics["loss"],
             max_loss,
             self.replica.gradient_norm,
-            extra_metrics={"n_tokens_seen": sample_count * training.seq_len, "lr": learning_rate},
+            extra_metrics={"n_tokens_seen": token_count, "lr": learning_rate},
         )
 
 
