@@ -329,10 +329,11 @@ def call_collectives(script):
             with pytest.raises(ConfigurationError, match="only one group's samples"):
                 collective(value)
         for batch in validation:
-            samples = accelerator.gather(accelerate.utils.gather(batch))
-            mean = accelerator.reduce(samples.mean(), "mean")
-            with pytest.raises(ConfigurationError, match="without a division by num_processes"):
-                accelerator.reduce(mean, "sum")
+            samples = accelerator.gather_for_metrics(accelerator.pad_across_processes(batch))
+            mean = samples.mean()
+            for collective in (accelerator.gather, accelerator.reduce, accelerate.utils.reduce):
+                with pytest.raises(ConfigurationError, match="without a division by num_processes"):
+                    collective(value)
         with pytest.raises(ConfigurationError, match="process_index"):
             accelerator.gather(samples[accelerator.process_index :: accelerator.num_processes])
     return mean.item()

@@ -3,6 +3,7 @@
 import atexit
 import math
 import os
+import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
@@ -16,14 +17,15 @@ from accelerate.data_loader import prepare_data_loader
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
-from epochfence.accelerate.collectives import guard_collective_functions
 from epochfence.accelerate.epochs import BodyPhase, EpochDriver
 from epochfence.accelerate.exits import leave_at_exit
 from epochfence.accelerate.logged_values import RepeatedLogFilter
 from epochfence.accelerate.main_writes import MainProcessWrites
 from epochfence.accelerate.partial_epoch import PartialEpochGuard
+from epochfence.accelerate.process_state import JobState
 from epochfence.accelerate.wrappers import PreparedLoader, TrainingIteration
 from epochfence.errors import ConfigurationError, create_unsaved_change_error
+from epochfence.frameworks.collectives import guard_collective_functions
 from epochfence.frameworks.devices import assign_member_device
 from epochfence.frameworks.loop import FrameworkLoop, write_output
 from epochfence.frameworks.options import JobOptions, pop_flag
@@ -56,6 +58,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         options = dict(epochfence or {})
         self._log_filter = RepeatedLogFilter(options.pop("batch_independent_metrics", ()))
         self._allows_main_in_loop = pop_flag(options, "best_effort_main_process")
+        allows_index_reads = pop_flag(options, "constant_process_index")
         self._options = JobOptions(options)
         self._driver: EpochDriver | None = None
         self._training_loader: PreparedLoader | None = None
@@ -76,11 +79,15 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         """Whether the script's latest values cover all samples of a prepared loader."""
         self._evaluation_key: object = None
         """Identifies the unfinished iteration over a whole loader that has the latest batch."""
+        self._is_gathering_metrics = False
+        """The script has called a collective that is defined only for an evaluation's batch."""
         self._open_iterations: dict[object, list[bool] | None] = {}
         """For each unfinished iteration over a whole loader, the models' modes when it last yielded
         a batch in the loop, or None if gradients were disabled then."""
         super().__init__(*arguments, **keywords)
+        self.state = JobState(self._options.world_size, allows_index_reads=allows_index_reads)
         assign_member_device(accelerate.PartialState(), self.state)
+        guard_collective_functions(accelerate, self._check_collective_function)
         # Each group writes what its machine lacks. With this option, only LOCAL_RANK 0 would.
         self.project_configuration.save_on_each_node = False
         if self.split_batches:
@@ -99,7 +106,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
     def process_index(self) -> int:
         """0 in every group. A script that reads it may compute on a part of the samples."""
         self._has_evaluated = False
-        return 0
+        return self.state.get_process_index(sys._getframe(1).f_globals.get("__name__", ""))
 
     @property
     def is_last_process(self) -> bool:
@@ -266,6 +273,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
             num_processes=1,
             process_index=0,
             put_on_device=is_placed and self.device.type != "cpu",
+            dispatch_batches=False,  # A dispatcher would broadcast each batch of a stream.
             non_blocking=self.non_blocking,
         )
         loader = PreparedLoader(data_loader, whole, self._iter_loader, self._count_batches)
@@ -473,7 +481,6 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         self._main_writes = MainProcessWrites(
             self._needs_write_fence, self._driver, self._options.settings.data_directory
         )
-        guard_collective_functions(self._check_collective_function)
         self._micro_batch_count: int = micro_batch_count
         atexit.register(leave_at_exit, loop)
         return self._driver.iter_epochs()
@@ -518,6 +525,8 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
 
     def _check_evaluation(self, call: str, *, may_follow_loader: bool = False) -> None:
         """Each group evaluates all samples, so only a training batch would need a collective."""
+        if self._options.allows_local_collectives:
+            return
         driver = self._driver
         is_in_loader = self._evaluation_key is not None
         if self.num_processes == 1:  # A closed iteration stays registered in `gradient_state`.
@@ -537,13 +546,32 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
 
     def _check_all_samples(self, call: str) -> None:
         """After an evaluation's loop, its total and one group's training total look the same."""
-        if self.num_processes > 1 and self._evaluation_key is None:
+        if self.num_processes == 1 or self._options.allows_local_collectives:
+            return
+        if self._evaluation_key is None:
             _refuse_call(
                 f"{call} of a value that may cover only one group's samples",
-                "call it in the loop over a prepared evaluation DataLoader, and select no samples "
-                "by process_index. Each group gets all of that loader's samples, so use their "
-                "total without this call. For training, read accelerator.mean_loss after each step",
+                "call gather_for_metrics in the loop over a prepared evaluation DataLoader. Each "
+                "group gets all of that loader's samples, so use their total without this call. "
+                "For training, read accelerator.mean_loss after each step. To accept the group's "
+                "own value, set the option local_collectives=True",
             )
+        if not self._is_gathering_metrics:
+            raise create_unsaved_change_error(
+                f"{call} returns only this group's value, which is incomplete if it comes from "
+                "training; for an evaluation's batch, call accelerator.gather_for_metrics and "
+                "accelerator.pad_across_processes, or use the value as it is, without a division "
+                "by num_processes. To accept the group's own value, set the option "
+                "local_collectives=True"
+            )
+
+    @contextmanager
+    def _gather_metrics(self) -> Iterator[None]:
+        was_gathering, self._is_gathering_metrics = self._is_gathering_metrics, True
+        try:
+            yield
+        finally:
+            self._is_gathering_metrics = was_gathering
 
     def _check_collective_function(self) -> None:
         self._check_all_samples("accelerate.utils' gather, reduce, broadcast or padding")
@@ -552,24 +580,23 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         self._check_evaluation("gather()")
         return super().gather(tensor)
 
+    def pad_across_processes(self, *arguments: Any, **keywords: Any) -> Any:
+        with self._gather_metrics():
+            return super().pad_across_processes(*arguments, **keywords)
+
     def gather_for_metrics(self, *arguments: Any, **keywords: Any) -> Any:
-        # Tensors also pass through gather(), since they may be a training loss.
-        self._check_evaluation("gather_for_metrics()", may_follow_loader=True)
         context: AbstractContextManager[object] = nullcontext()
         if isinstance(self.gradient_state.active_dataloader, TrainingIteration):
             # Accelerate's own read of end_of_dataloader must not complete the epoch.
             context = self._register_iteration(TrainingIteration(lambda: False))
-        with context:
-            return super().gather_for_metrics(*arguments, **keywords)
+        with self._gather_metrics():
+            # Tensors also pass through gather(), since they may be a training loss.
+            self._check_evaluation("gather_for_metrics()", may_follow_loader=True)
+            with context:
+                return super().gather_for_metrics(*arguments, **keywords)
 
     def reduce(self, tensor: Any, reduction: str = "sum", scale: float = 1.0) -> Any:
         self._check_evaluation("reduce()")
-        if reduction == "sum" and self.num_processes > 1:
-            _refuse_call(
-                "reduce() with reduction='sum'",
-                "each group's evaluation covers all samples, so use its total or mean as it is, "
-                "without a division by num_processes. For training, read accelerator.mean_loss",
-            )
         return super().reduce(tensor, reduction, scale)
 
     def set_trigger(self) -> None:

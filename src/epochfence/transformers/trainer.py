@@ -10,12 +10,14 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+import accelerate
 import transformers
 from torch.utils.data import DataLoader
 from transformers.trainer_callback import ExportableState, TrainerControl
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, has_length
 
-from epochfence.errors import ConfigurationError
+from epochfence.errors import ConfigurationError, create_unsaved_change_error
+from epochfence.frameworks.collectives import guard_collective_functions
 from epochfence.frameworks.devices import assign_member_device
 from epochfence.frameworks.loop import (
     FrameworkLoop,
@@ -68,7 +70,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         self._guards_hooks = not pop_flag(options, "idempotent_start_hooks")
         self._options = JobOptions(options)
         self._loop: FrameworkLoop | None = None
-        self._had_best_checkpoint = False
+        self._had_best_checkpoint = self._checks_collectives = self._is_in_training_step = False
         super().__init__(*arguments, **keywords)
         # Each group writes what its machine lacks. With this option, only LOCAL_RANK 0 would.
         self.args.save_on_each_node = False
@@ -170,6 +172,8 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         if not isinstance(source, DataLoader):  # Its items are whole batches.
             source = DataLoader(source, batch_size=None)
         loop.join_job(source, args.gradient_accumulation_steps, self.state.max_steps)
+        guard_collective_functions(accelerate, self._check_collective)
+        self._checks_collectives = not self._options.allows_local_collectives
         try:
             if self._resumed_checkpoint:
                 loop.check_resumption(f"resume_from_checkpoint={self._resumed_checkpoint!r}")
@@ -183,6 +187,8 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         except BaseException as error:
             loop.leave_job(error)
             raise
+        finally:
+            self._checks_collectives = False
         # The base class divides by the steps of this process, but train_loss covers the job.
         step_count = max(1, self.state.global_step - first_index)
         self._initial_global_step = self.state.global_step - step_count
@@ -190,6 +196,30 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         self._total_loss_scalar: float = total_loss * step_count / max(1, self.state.global_step)
         self._tr_loss.zero_()
         self.control.should_training_stop = True
+
+    def _check_collective(self) -> None:
+        """Each group evaluates all samples of a prepared loader, but trains on other ones."""
+        step = self._loop.step if self._loop else None
+        batch_count = max(self._options.world_size, step.batch_count if step else 1)
+        # An iteration that has ended early stays registered.
+        is_evaluating = (
+            self.accelerator.gradient_state.in_dataloader and not self._is_in_training_step
+        )
+        if self._checks_collectives and batch_count > 1 and not is_evaluating:
+            raise create_unsaved_change_error(
+                "a gather, reduce, broadcast or padding of Accelerate in training would return "
+                f"only this group's value, but a step has {batch_count} batches; compute the loss "
+                "from the group's own batch. If the result is only logged, as in TRL's trainers, "
+                "set epochfence={'local_collectives': True}"
+            )
+
+    @contextmanager
+    def _allow_collectives(self) -> Iterator[None]:
+        previous, self._checks_collectives = self._checks_collectives, False
+        try:
+            yield
+        finally:
+            self._checks_collectives = previous
 
     def create_scheduler(self, num_training_steps: int, optimizer: Any = None) -> Any:
         optimizer = optimizer or self.optimizer
@@ -349,12 +379,15 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
             is_last = index == len(batches)
             self.accelerator.gradient_state._set_sync_gradients(is_last)
             self.accelerator.backward = partial(loop.run_backward, is_last=is_last, weight=weight)
+            self._is_in_training_step = True
             try:
                 loss += self.training_step(model, inputs, item_count).item()
             finally:
+                self._is_in_training_step = False
                 del self.accelerator.backward
             operation_count += self.floating_point_ops(inputs)
-            self._track_num_input_tokens(inputs)
+            with self._allow_collectives():  # The step's update sums the groups' counts.
+                self._track_num_input_tokens(inputs)
             if not is_last:
                 call_callbacks("on_substep_end")
         if args.max_grad_norm and args.max_grad_norm > 0:
@@ -417,7 +450,8 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
 
     def _evaluate(self, *arguments: Any, **keywords: Any) -> Any:
         """Postpone `eval_on_start` until the model is the job's."""
-        return super()._evaluate(*arguments, **keywords) if self._loop else None
+        with self._allow_collectives():  # A subclass may replace `evaluate`.
+            return super()._evaluate(*arguments, **keywords) if self._loop else None
 
     @contextmanager
     def _limit_callbacks(self, callbacks: list[Any]) -> Iterator[None]:
@@ -432,6 +466,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
     def _use_saved_model(self) -> Iterator[None]:
         with (
             suspend_hook_guard(),
+            self._allow_collectives(),
             self._loop.use_saved_model() if self._loop else nullcontext(True) as is_saved,
             nullcontext() if is_saved and not self._is_dry_run else self._limit_callbacks([]),
         ):

@@ -1,13 +1,11 @@
 """The collectives of `accelerate.utils`, which see one process and return their argument."""
 
 from collections.abc import Callable
+from types import ModuleType
 from weakref import WeakMethod
 
-from accelerate import PartialState
-from accelerate.utils import operations
 
-
-def guard_collective_functions(check_call: Callable[[], None]) -> None:
+def guard_collective_functions(accelerate: ModuleType, check_call: Callable[[], None]) -> None:
     """Call the bound method `check_call` in each collective, for as long as its object exists.
 
     Scripts import these functions by name, so a replacement would miss their calls. Each of them
@@ -18,6 +16,6 @@ def guard_collective_functions(check_call: Callable[[], None]) -> None:
     def get_checked_state() -> object:
         if method := reference():
             method()
-        return PartialState()
+        return accelerate.PartialState()
 
-    vars(operations)["PartialState"] = get_checked_state
+    accelerate.utils.operations.PartialState = get_checked_state
