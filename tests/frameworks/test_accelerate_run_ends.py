@@ -13,6 +13,7 @@ from types import SimpleNamespace
 import pytest
 from frameworks.script_job import ScriptJob
 from frameworks.test_accelerate_scripts import SavedValues, Training
+from jobs.known_issues import check_promise, parametrize_trigger
 
 from epochfence import ConfigurationError
 from epochfence.frameworks.options import JobOptions
@@ -43,6 +44,47 @@ def test_continuation_that_loses_no_change_is_accepted(tmp_path, max_steps, best
     job = ScriptJob(tmp_path, track_best)
     assert job.run_groups(max_steps=max_steps, best_weight=best_weight) == [0]
     assert job.run_groups(best_weight=best_weight) == [0]
+
+
+def delete_markers(directory):
+    """An upload or a backup of the steps does not have them."""
+    (marker,) = directory.rglob("*-epoch-end-*")
+    marker.unlink()
+
+
+def test_continuation_without_the_marker_files_is_refused(tmp_path):
+    job = ScriptJob(tmp_path, track_best)
+    assert job.run_groups(max_steps=17) == [0]
+    delete_markers(tmp_path)
+    (message,) = job.run_groups()
+    assert "may have changed" in str(message)
+    assert job.run_groups(discard_epoch_end=True) == [3]
+
+
+def stop_by_trigger(script, stop_step):
+    def request_stop(_):
+        if training.weight == stop_step:
+            training.accelerator.set_trigger()
+        training.accelerator.check_trigger()
+
+    training, epoch_ends = Training(script), SavedValues(count=0)
+    training.accelerator.register_for_checkpointing(epoch_ends)
+    try:
+        for _ in training.iter_epochs(1):
+            training.run_epoch(run_after_step=request_stop)
+            epoch_ends.count += 1
+    except ConfigurationError:
+        return "refused"
+    return epoch_ends.count
+
+
+@parametrize_trigger("has_lost_markers", False, True, "no step records a stop that follows it")
+def test_continuation_after_a_stop_is_refused(tmp_path, has_lost_markers):
+    job = ScriptJob(tmp_path, stop_by_trigger)
+    assert job.run_groups(stop_step=5) == [1]
+    if has_lost_markers:
+        delete_markers(tmp_path)
+    check_promise(job.run_groups(stop_step=None) == ["refused"])
 
 
 def count_ended_runs(script):

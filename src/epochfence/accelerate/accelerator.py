@@ -471,9 +471,11 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         optimizers = [each.optimizer for each in self._optimizers]
         loop = FrameworkLoop(self._options, model, optimizers, objects, self._override_counters)
         limit = MAX_STEP if max_steps is None else max_steps
-        loop.join_job(loader.source, micro_batch_count, min(epoch_count * epoch_step_count, limit))
+        final_step = min(epoch_count * epoch_step_count, limit)
+        loop.join_job(loader.source, micro_batch_count, final_step)
+        early_final_step = final_step if final_step % epoch_step_count else None
         guard = PartialEpochGuard(
-            loop, [*self._custom_objects], discard_epoch_end=discard_epoch_end
+            loop, [*self._custom_objects], early_final_step, discard_epoch_end=discard_epoch_end
         )
         self._driver = EpochDriver(
             loop, epoch_step_count, len(optimizers), self.num_processes, guard

@@ -334,7 +334,7 @@ class EpochDriver:
                 self.loop.record_state()  # A stale epoch also reverts the epilogue.
             else:
                 self._check_gradients()
-                self._partial_epoch_guard.check_continuation()
+                self._partial_epoch_guard.prepare_submission()
                 self._position = index, MAX_STEP, 0
                 self._barrier.has_moved.set()
                 self.loop.submit_step({"loss": self._loss})

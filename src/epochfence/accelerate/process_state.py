@@ -13,7 +13,7 @@ class JobState(AcceleratorState):  # type: ignore[misc]
     __slots__ = ("_allows_index_reads", "_process_count")
 
     def __init__(self, process_count: int, *, allows_index_reads: bool) -> None:
-        self.__dict__ = self._shared_state
+        self.__dict__ = self._shared_state  # type: ignore[misc]
         self._process_count, self._allows_index_reads = process_count, allows_index_reads
 
     @property

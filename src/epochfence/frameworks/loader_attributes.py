@@ -11,28 +11,33 @@ from itertools import islice
 from types import MethodType, ModuleType
 from typing import Any
 
+import numpy as np
+from torch import Tensor
+
 MAX_OBJECT_COUNT = 64
 MAX_ENTRY_COUNT = 64
-"""Of one object or container. The samples of a dataset must not add to a step's time."""
-_SCALAR_TYPES = (int, float, str, type(None))
+"""Of one container. The samples of a dataset must not add to a step's time."""
+_DATA_TYPES = (int, float, str, type(None), np.generic, np.ndarray, Tensor)
+_LEAF_TYPES = (*_DATA_TYPES, ModuleType)
 _MISSING = object()
 _Namespace = dict[Any, Any]
 
 
-def _is_scalar(value: object) -> bool:
-    entries = value if isinstance(value, tuple) else (value,)
-    return all(isinstance(each, _SCALAR_TYPES) for each in entries[:MAX_ENTRY_COUNT])
+def _is_public(name: object) -> bool:
+    return not str(name).startswith("_")
 
 
-def _copy_public_entries(namespace: _Namespace) -> _Namespace:
-    entries = list(namespace.items())  # Another thread may add one.
-    return {name: value for name, value in entries if not str(name).startswith("_")}
+def _is_plain_data(value: object) -> bool:
+    entries = value[:MAX_ENTRY_COUNT] if isinstance(value, tuple | list) else [value]
+    return value is _MISSING or all(isinstance(each, _DATA_TYPES) for each in entries)
 
 
 def _copy_namespaces(roots: Sequence[object]) -> list[tuple[_Namespace, _Namespace]]:
-    """Return the namespaces that `roots` reach by public names, each with a copy of those names."""
+    """Return the namespaces that `roots` reach by public names, each with a shallow copy."""
     objects, copies = list(roots), {}
     for value in islice(objects, MAX_OBJECT_COUNT):  # The list grows in breadth-first order.
+        if isinstance(value, list | tuple | dict) and len(value) > MAX_ENTRY_COUNT:
+            continue
         children: Sequence[object] = ()
         namespace = value if isinstance(value, dict) else getattr(value, "__dict__", None)
         if isinstance(value, MethodType):
@@ -40,12 +45,11 @@ def _copy_namespaces(roots: Sequence[object]) -> list[tuple[_Namespace, _Namespa
         elif isinstance(value, partial):
             children = [value.func, *value.args, value.keywords]
         elif isinstance(value, list | tuple):
-            children = value if len(value) <= MAX_ENTRY_COUNT else ()
-        elif isinstance(namespace, dict) and not isinstance(value, ModuleType):
-            if len(namespace) <= MAX_ENTRY_COUNT and id(namespace) not in copies:
-                copies[id(namespace)] = namespace, _copy_public_entries(namespace)
-                children = list(copies[id(namespace)][1].values())
-        objects.extend(each for each in children if not isinstance(each, _SCALAR_TYPES))
+            children = value
+        elif isinstance(namespace, dict) and id(namespace) not in copies:
+            copies[id(namespace)] = namespace, (entries := dict(namespace))
+            children = [each for name, each in entries.items() if _is_public(name)]
+        objects.extend(each for each in children if not isinstance(each, _LEAF_TYPES))
     return list(copies.values())
 
 
@@ -57,9 +61,10 @@ def _assign_entry(namespace: _Namespace, name: object, value: object) -> None:
 
 
 class LoaderAttributes:
-    """Covers public attributes with a number, a string, None, or a tuple of those.
+    """Reverts an object only if all its assignments are of public attributes with plain data.
 
-    Other values may be resources, such as an open file, whose earlier state no longer exists.
+    Another value may be a resource, such as an open file, whose earlier state no longer exists.
+    The object's other attributes may have to agree with it.
     """
 
     def __init__(self, roots: Sequence[object]) -> None:
@@ -71,10 +76,13 @@ class LoaderAttributes:
 
     def _record_assignments(self) -> None:
         for namespace, previous in self._copies:
-            for name, value in _copy_public_entries(namespace).items():
-                initial = previous.get(name, _MISSING)
-                is_changed = value is not initial and _is_scalar(value)
-                if is_changed and (initial is _MISSING or _is_scalar(initial)):
+            changes = {
+                name: (initial, value)
+                for name, value in dict(namespace).items()
+                if value is not (initial := previous.get(name, _MISSING))
+            }
+            if all(_is_public(n) and all(map(_is_plain_data, pair)) for n, pair in changes.items()):
+                for name, (initial, _) in changes.items():
                     self._initial_values.setdefault((id(namespace), name), (namespace, initial))
 
     @contextmanager
