@@ -102,8 +102,13 @@ def train_member(directory, fragment_count, width, has_norm, has_faults):
                     torch.save(read_weights(model), directory / f"saved-{index}-{os.getpid()}.pt")
             if step.index % count or step.is_warmup:
                 continue
+            is_final = not has_faults and outer.index == STEP_COUNT
             recorder.write_record(
-                step=outer.index, batch=outer.batch_index, samples=samples, pid=os.getpid()
+                step=outer.index,
+                batch=outer.batch_index,
+                samples=samples,
+                pid=os.getpid(),
+                is_final=is_final,
             )
             if not has_faults:
                 continue

@@ -51,11 +51,15 @@ def read_steps(directory, group_size):
 
 
 def train_plain_diloco(steps, fragment_count, width, has_norm):
-    """Return the global weights after each step. A new process has a new inner optimizer."""
+    """Return the global weights after each step. A new process has a new inner optimizer.
+
+    The loop's final step synchronizes all fragments. A job with faults is stopped before that.
+    """
     model, members, results = worker.create_model(width, has_norm), {}, []
     outer = worker.create_optimizers(model)[1]
     for step_index, records in enumerate(steps):
         prefix = f"{step_index % 4}." if fragment_count == 4 else ""
+        prefix = "" if records[0]["is_final"] else prefix
         names = [name for name, _ in model.named_parameters() if name.startswith(prefix)]
         states = []
         for record in records:
@@ -130,22 +134,26 @@ def test_survives_a_nan_a_kill_and_a_heal_onto_an_empty_disk(tmp_path, fragment_
 
 
 def measure_step_bytes(directory, fragment_count):
-    """Return what a member receives in a step, and the size of the update that it logs."""
+    """Return what a member receives in a step, and its largest update before the final one."""
     options = {"fragment_count": fragment_count, "width": 400, "has_norm": False}
     with create_cluster(directory, 2, has_faults=False, **options) as cluster:
         cluster.start_all()
         wait_for_success(cluster, cluster.get_members(0, 1))
     (path,) = cluster.history_directory.glob("group-0-rank-0-*.jsonl")
     messages = [event["body"] for event in read_json_lines(path)[1:]]
-    update_bytes = max(m.get("update_bytes", 0) for m in messages if m.get("type") == "Applied")
+    update_bytes = [m.get("update_bytes", 0) for m in messages if m.get("type") == "Applied"]
     shutil.rmtree(directory / "data")
-    return int((directory / "received-0.txt").read_text()) / worker.STEP_COUNT, update_bytes
+    return int((directory / "received-0.txt").read_text()) / worker.STEP_COUNT, max(
+        update_bytes[:-1]
+    )
 
 
 def test_one_fragment_of_four_costs_a_quarter_of_the_traffic_and_of_the_log(tmp_path):
     whole, fragment = (measure_step_bytes(tmp_path / str(count), count) for count in (1, 4))
     assert whole == pytest.approx([4 * 400 * 401 * 8] * 2, rel=0.03)
-    assert fragment == pytest.approx([byte_count / 4 for byte_count in whole], rel=0.03)
+    # The final step has all fragments.
+    mean_fraction = ((worker.STEP_COUNT - 1) / 4 + 1) / worker.STEP_COUNT
+    assert fragment == pytest.approx([whole[0] * mean_fraction, whole[1] / 4], rel=0.03)
 
 
 def test_default_fragments_are_balanced():

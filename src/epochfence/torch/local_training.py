@@ -7,13 +7,15 @@ from torch.optim import Optimizer
 
 from epochfence.errors import ProgramRefusedError
 from epochfence.protocol.rank_messages import Compute
+from epochfence.torch.backward.differences import ExtraDifferences
 from epochfence.torch.backward.fragments import Fragments
 
 
 @dataclass(frozen=True)
 class LocalTraining:
+    differences: ExtraDifferences
     optimizers: Collection[Optimizer] = ()
-    """These may step inside the loop, and their state is not saved."""
+    """These may step inside the loop, and no update has their state."""
     fragments: Fragments = ()
     """If it is not empty, it partitions the trainable parameters, and a step trains one part."""
 

@@ -21,7 +21,7 @@ from epochfence.torch.auxiliary.assignments import read_scalars
 from epochfence.torch.auxiliary.loaded_values import ExportedFlag
 from epochfence.torch.auxiliary.requires_grad import RequiresGradFlags
 from epochfence.torch.auxiliary.state import AuxiliaryState
-from epochfence.torch.backward.fragments import DeviceFragmentBuckets, FragmentBuckets, Fragments
+from epochfence.torch.backward.fragments import DeviceFragmentBuckets, FragmentBuckets
 from epochfence.torch.backward.gradients import GradientBuckets
 from epochfence.torch.checks.attribute_record import store_record
 from epochfence.torch.data.batch_digests import verify_batch_records
@@ -35,6 +35,7 @@ from epochfence.torch.determinism import (
 from epochfence.torch.device.buckets import DeviceGradientBuckets
 from epochfence.torch.device.dtensor_generators import create_generator_tracker
 from epochfence.torch.device.mirror import create_state_arrays
+from epochfence.torch.local_training import LocalTraining
 from epochfence.torch.model.buffer_reductions import BufferReductions
 from epochfence.torch.model.buffers import ModelBuffers
 from epochfence.torch.model.extra_state import ExtraState, compute_value_digest
@@ -69,7 +70,7 @@ class TrainingState:
         objects: Mapping[str, Any] | None = None,
         group: int = 0,
         buffer_reductions: BufferReductions | None = None,
-        fragments: Fragments = (),
+        local_training: LocalTraining | None = None,
         optimizer_reserve_bytes: int = 0,
     ) -> None:
         if not (max_grad_norm is None or callable(max_grad_norm) or max_grad_norm > 0):
@@ -105,9 +106,10 @@ class TrainingState:
         ]
         self._is_on_device = self.parameters.device.type != "cpu"
         self.gradients: GradientBuckets
-        if fragments:
+        self._local_training = local_training
+        if local_training and local_training.fragments:
             buckets_type = DeviceFragmentBuckets if self._is_on_device else FragmentBuckets
-            self.gradients = buckets_type(trainable, fragments)
+            self.gradients = buckets_type(trainable, local_training.fragments)
         else:
             self.gradients = (DeviceGradientBuckets if self._is_on_device else GradientBuckets)(
                 trainable,
@@ -338,7 +340,9 @@ class TrainingState:
 
     def _collect_batch(self, batch_index: int) -> dict[str, Any]:
         contribution: dict[str, Any] = {}
-        if self.loss_scaling:
+        if self._local_training:  # Its loop unscales. Updates of 0.6.0 may have OVERFLOW_KEY.
+            contribution |= self._local_training.differences.collect_differences()
+        elif self.loss_scaling:
             contribution[OVERFLOW_KEY] = self.loss_scaling.discard_overflow(
                 self._optimized.values()
             )
@@ -376,6 +380,8 @@ class TrainingState:
         is_read_only = all(map(keeps_gradients_unmodified, self.optimizers.outermost))
         inputs = {name for step in self._steps for name in step.sparse.list_sparse_inputs()}
         rows = self.gradients.assign_gradients(update, scale, inputs, is_read_only=is_read_only)
+        if self._local_training:
+            self._local_training.differences.apply_differences(update)
         if self._has_hooks_or_containers():  # A hook may write any optimizer's parameter.
             rows = {}
         changed = {k: v for step in self._steps for k, v in step.predict_changes(rows).items()}

@@ -6,12 +6,12 @@
 # Three groups of two ranks. Group 2 leaves after step 3, step 5 is exported, which checkpoints it,
 # and all processes are killed after step 9.
 # An OUTPUT named torch-* has groups of one rank that run torch_member.py with portable kernels.
-# One named sparse-* does the same with sparse_member.py.
+# One named sparse-* or diloco-* does the same with sparse_member.py or diloco_member.py.
 set -euo pipefail
 output=$(realpath "$1")
 member=$(dirname "$(realpath "$0")")/member.py
 group_size=2
-if [[ $(basename "$output") =~ ^(torch|sparse)- ]]; then
+if [[ $(basename "$output") =~ ^(torch|sparse|diloco)- ]]; then
     member=$(dirname "$member")/${BASH_REMATCH[1]}_member.py
     group_size=1
     export ATEN_CPU_CAPABILITY=default MKL_CBWR=COMPATIBLE OMP_NUM_THREADS=1

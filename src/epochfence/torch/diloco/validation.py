@@ -14,6 +14,10 @@ from epochfence.torch.tensors import is_distributed
 if TYPE_CHECKING:
     from torch.distributed.device_mesh import DeviceMesh
 
+INNER_SCHEDULER_MESSAGE = (
+    "inner_optimizer has a scheduler, whose position a restarted group would lose; assign "
+    "param_groups[i]['lr'] in each local step instead, from step.index or from a value in state="
+)
 _REFUSED_OPTIONS = {
     "max_grad_norm": "call clip_grad_norm_ before inner_optimizer.step()",
     "warmup_check": "it would refuse every restarted group, whose inner state is new; omit it",
@@ -56,10 +60,7 @@ def find_trained_parameters(
 
 def refuse_inner_schedulers(optimizers: Sequence[Optimizer]) -> None:
     if any("initial_lr" in group for each in optimizers for group in each.param_groups):
-        raise ConfigurationError(
-            "inner_optimizer has a scheduler, whose position a restarted group would lose; assign "
-            "param_groups[i]['lr'] from step.index in each local step instead"
-        )
+        raise ConfigurationError(INNER_SCHEDULER_MESSAGE)
 
 
 def find_data_mesh(model: nn.Module, group_size: int) -> "DeviceMesh | None":

@@ -1,0 +1,174 @@
+"""Decides what each outer step starts from and submits, and what a group keeps of it."""
+
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+
+from epochfence.errors import StepRefusedError
+from epochfence.protocol.records import NO_STEP
+from epochfence.protocol.steps import SavedStep, Step
+from epochfence.torch.diloco.guard import LocalGuard
+from epochfence.torch.diloco.local_file import LocalFile
+from epochfence.torch.diloco.local_state import LocalState
+from epochfence.torch.diloco.models import ModelPair
+from epochfence.torch.diloco.ranks import reduce_maxima
+from epochfence.torch.optim.optimizers import Optimizers
+from epochfence.torch.parallel.deferred_reductions import DeferredReductions
+from epochfence.torch.replica import Replica
+
+LOCAL_FLAGS_KEY = "has_local_requires_grad"
+"""In the saved program values. Until 0.6.0, the global model had none of the local flags."""
+LOAD_TIMEOUT_SECONDS = 600.0
+
+
+@dataclass
+class _Submission:
+    step: Step
+    names: list[str]
+    """The parameters that the step synchronizes."""
+    job_id: str | None
+    is_saved: bool = False
+
+
+class Synchronizer:
+    def __init__(self, replica: Replica, models: ModelPair, inner: Optimizers) -> None:
+        self._replica, self._models, settings = replica, models, replica.settings
+        self._auxiliary = replica._state.auxiliary
+        self._local = LocalState(models, inner)
+        self._guard = LocalGuard(models, inner, self._auxiliary)
+        replica.declare_inputs(**self._guard.describe_inputs(settings.rank))
+        replica._wrap_update = self._guard.check_update
+        self._reductions = DeferredReductions(models.parameters.model, ExitStack())
+        self._file = LocalFile(settings.data_directory, set(map(type, inner.members)))
+        self._has_read_file = False
+        self._committed_job_id: str | None = None
+        """None until this process has seen one of its steps saved."""
+        self._submission: _Submission | None = None
+        """The outer step that the local model has finished, until its outcome is handled."""
+        self._is_rolled_back = False
+        self.loop: object = None
+        """The loop that has given the model local weights."""
+        self._first_index = 0
+        """That of the outer step with which the current or the next loop begins. 0 if unknown."""
+        self._program_flags: dict[str, bool] = {}
+        """`requires_grad` at the start of the loop."""
+
+    @contextmanager
+    def open_state(self) -> Iterator[None]:
+        """Enclose the open Replica, whose close decides the last step."""
+        try:
+            with self._guard.observe_schedulers():
+                yield
+        finally:
+            if self.loop is not None:
+                self.end_loop(next_index=0)
+            if self._committed_job_id and self._local.saved_step != NO_STEP:
+                header = {"identity": self._describe_identity(self._committed_job_id)}
+                self._local.write_content(lambda each: self._file.write_content(each | header))
+
+    def _describe_identity(self, job_id: str | None) -> str:
+        settings, stage = self._replica.settings, self._replica._core._stage
+        return repr((job_id, stage, settings.group, settings.rank, self._local.describe_layout()))
+
+    def record_saved_step(self, saved: SavedStep) -> None:
+        if (submission := self._submission) and submission.step.index == saved.index:
+            batch_index = saved.batch_indexes.get(self._replica.settings.group)
+            submission.is_saved = batch_index == submission.step.batch_index
+
+    def record_rollback(self) -> None:
+        self._is_rolled_back = True
+
+    @property
+    def has_undecided_step(self) -> bool:
+        return self._submission is not None and not self._submission.is_saved
+
+    def begin_loop(self, loop: object) -> None:
+        """If a variable still holds the previous iterator, its local steps are repeated."""
+        if self.loop is None:
+            with self._replica._refusal.record_errors():
+                self._guard.check_loop_start()
+            flags = self._models.read_flags(is_global=False)
+            if not self._program_flags:
+                self._models.write_flags(flags, is_global=True)
+                self._first_index = 1
+            self._program_flags = flags
+            self._local.begin_loop()
+        self.loop = loop
+
+    def end_loop(self, *, next_index: int) -> None:
+        """It runs no collective, so the next step compares the ranks' saved steps."""
+        if self._submission and self._submission.is_saved:
+            self._commit_step(self._submission)
+        self._submission = None
+        self._local.end_loop()
+        self._load_flags(is_saved=next_index != self._first_index)
+        self._guard.record_values()
+        self.loop, self._first_index = None, next_index
+
+    def _load_flags(self, *, is_saved: bool) -> None:
+        """The first step of a loop has the flags that the program has assigned before the loop."""
+        is_saved = is_saved and LOCAL_FLAGS_KEY in self._auxiliary.program_values
+        flags = self._models.read_flags(is_global=True) if is_saved else self._program_flags
+        self._models.write_flags(flags, is_global=False)
+
+    def _commit_step(self, submission: _Submission) -> None:
+        self._local.commit_step(submission.step.index, submission.names)
+        if self._committed_job_id is None:  # After a crash, its content could be of any age.
+            self._file.delete_file()
+        self._committed_job_id = submission.job_id
+
+    def _wait_for_outcome(self) -> None:
+        try:
+            if self.has_undecided_step:
+                self._replica.wait_for_saved_step()
+        except StepRefusedError:
+            if self._replica._core._executor.shard.position[1]:
+                raise  # The job stalls. Otherwise this member heals past the step.
+
+    def _resolve_submission(self) -> None:
+        """Keep the last local steps if they are saved. The ranks of a group decide together."""
+        submission, saved_step = self._submission, self._local.saved_step
+        is_saved = submission is not None and submission.is_saved
+        values = [self._is_rolled_back, not is_saved, saved_step, -saved_step]
+        is_rolled_back, is_unsaved, *bounds = reduce_maxima(values, self._models.parameters.device)
+        if is_rolled_back or sum(bounds):
+            self._local.discard_progress()
+        elif submission and not is_unsaved:
+            self._commit_step(submission)
+        self._submission, self._is_rolled_back = None, False
+
+    def _load_file(self, step: Step) -> None:
+        """Continue from the previous process's exit, if all ranks have stored the same step."""
+        with self._replica.extend_deadline(LOAD_TIMEOUT_SECONDS):
+            content = self._file.read_content(self._describe_identity(self._replica.job_id))
+            index = content["step"] if content and content["step"] < step.index else NO_STEP
+            is_unequal = sum(reduce_maxima([index, -index], self._models.parameters.device))
+            if content and index != NO_STEP and not is_unequal:
+                self._local.load_content(content)
+
+    def begin_step(self, step: Step) -> None:
+        if self._submission and step.index > self._submission.step.index:
+            self._wait_for_outcome()  # An aborted step may be retried with the same gradient.
+        self._resolve_submission()
+        if not (self._has_read_file or step.is_warmup):
+            self._has_read_file = True
+            self._load_file(step)
+        self._local.begin_step(step.index)
+        self._reductions.discard_gradients()
+        self._load_flags(is_saved=step.index != self._first_index)
+        self._auxiliary.propose_program_values({LOCAL_FLAGS_KEY: True})
+
+    def prepare_submission(self, step: Step, *, is_final: bool) -> None:
+        """The final step of a loop synchronizes all fragments, so that each has every batch."""
+        models = self._models
+        with self._replica._refusal.record_errors():
+            self._guard.check_local_steps()
+        fragment = models.fragments[(step.index - 1) % len(models.fragments)]
+        names = [*(models.trained_names if is_final else fragment), *models.untrained_names]
+        models.assign_outer_gradients(set(fragment), set(names))
+        if not step.is_warmup:
+            self._submission = _Submission(step, names, self._replica.job_id)
+
+    def submit_step(self) -> None:
+        self._replica.submit_gradients()
+        self._wait_for_outcome()
