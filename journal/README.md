@@ -175,6 +175,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A group without the best checkpoint returned the last weights](trainer-best-checkpoint-missing.md)
 - [A hang of Accelerate's main process stalled the job for minutes](accelerate-hang-before-main-check.md)
 - [A Lightning callback kept abandoned counts after a rollback](lightning-callback-kept-later-keys.md)
+- [A paused main process still writes files with names of its own](paused-main-process-stays-open.md)
 - [A prepared ChainedScheduler crashed](accelerate-chained-scheduler.md)
 - [A removed Accelerate group was still the main process](accelerate-removed-main-process.md)
 - [A repeated epoch hook drew other random numbers](repeated-epoch-hook-drew-other-numbers.md)
@@ -187,6 +188,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A signal or an exception counted as the end of training](framework-failure-finishes-job.md)
 - [A spare failed a job that ended by break](accelerate-spare-failed-finished-job.md)
 - [A step hook that read the framework's step could not be replayed](framework-counters-in-replay.md)
+- [A step's later batches saw the collator of the next step](list-batches-saw-a-later-collator.md)
 - [A step's second write of a path was lost with the first writer](second-write-of-a-step-was-lost.md)
 - [A stop that waited for min_epochs ended every later run](lightning-deferred-stop-was-permanent.md)
 - [A thread that logged ended the job](framework-logging-thread.md)
@@ -198,13 +200,16 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [All groups exited with 0 when the best checkpoint was lost](trainer-lost-best-exited-with-zero.md)
 - [An Accelerate epoch may have no applied step](accelerate-epoch-without-applied-step.md)
 - [An Accelerate group that jumped to the last step omitted its epilogue](accelerate-jump-to-last-step.md)
+- [An Accelerate run continued without the record of its last epoch's end](accelerate-continued-without-its-marker.md)
 - [An Accelerate script decided on an epoch that had not ended](accelerate-decisions-after-a-jump.md)
+- [An Accelerate script that sharded by `process_index` trained on one shard](accelerate-process-index-dropped-samples.md)
 - [An evaluation on Accelerate's training loader had more batches than its length](accelerate-training-loader-length.md)
 - [An output of a fixed name held the wrong step, or another job's](framework-overwritten-outputs.md)
 - [An unfinished iteration disabled the refusal of `gather`](accelerate-gather-after-unfinished-iteration.md)
 - [Callbacks saw the changes of the step in progress](callbacks-see-unsaved-changes.md)
 - [Clipping applied to a group's own gradient, or to none](framework-local-clipping.md)
 - [Collectives and metric objects covered one group](framework-local-collectives.md)
+- [Collectives of the Trainer and of `accelerate.utils` returned one group's value](framework-collectives-were-local.md)
 - [Framework checkpoints were empty, unsynced or shared by two jobs](framework-checkpoint-writes.md)
 - [Framework jobs trained on incomplete data](framework-data-preparation.md)
 - [Gathering an evaluation's objects inside an epoch was refused](accelerate-gather-after-evaluation.md)
@@ -225,6 +230,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [The first of two Accelerate optimizers never trained](accelerate-calls-between-optimizers.md)
 - [The Lightning example failed after a short run](lightning-example-without-validation.md)
 - [The Trainer ignored split_batches](trainer-ignored-split-batches.md)
+- [torchtitan neither logged nor validated an audited step](torchtitan-skipped-audited-steps.md)
+- [torchtitan's `ntokens_seen` stayed 0](torchtitan-token-counter-stayed-zero.md)
 - [Two ModelCheckpoint callbacks shared one file](lightning-shared-checkpoint-name.md)
 - [Validation between micro-batches used unsaved buffers](framework-validation-on-unsaved-buffers.md)
 - [Wrong results that looked like correct programs](framework-remaining-wrong-results.md)
