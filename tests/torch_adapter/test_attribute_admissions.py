@@ -1,7 +1,7 @@
 """Drives the attribute checks of several processes through exact sequences of steps."""
 
 from contextlib import ExitStack
-from functools import partial
+from functools import partial, reduce
 from types import SimpleNamespace
 
 import numpy as np
@@ -337,6 +337,33 @@ def test_trials_leave_no_change_and_cause_one_warning(create_process, caplog):
     assert (
         "model.count, model.history" in record.message and "derived_attributes=" in record.message
     )
+
+
+def create_freed_tensor():
+    (tensor := torch.ones(8)).untyped_storage().resize_(0)  # As FSDP does.
+    return tensor
+
+
+UNUSUAL_VALUES = {
+    "freed": create_freed_tensor,
+    "expanded": lambda: torch.ones(1).expand(1 << 18),
+    "sparse": lambda: torch.eye(3).to_sparse(),
+    "meta": lambda: torch.ones(3, device="meta"),
+    "empty": lambda: torch.ones(0, 3),
+    "transposed": lambda: torch.full((300, 300), torch.nan, dtype=torch.bfloat16).T,
+    "reversed": lambda: np.ones(3, np.longdouble)[::-1],
+    "nested lists": lambda: reduce(lambda inner, _: [inner], range(5000), []),
+    "inference": lambda: torch.inference_mode()(torch.ones)(3),
+}
+
+
+@pytest.mark.parametrize("name", UNUSUAL_VALUES)
+def test_unusual_value_passes_its_trials(create_process, name):
+    def replace_value(process, *_):
+        process.previous, process.model.key = process.model.key, UNUSUAL_VALUES[name]()
+
+    (process := create_process({}, replace_value)).train_steps(1, 4)
+    assert process.trial_count >= 2
 
 
 def test_declared_attribute_needs_no_trial_and_no_record(create_process):

@@ -132,7 +132,12 @@ class AccessRecorder:
 
     def _install_property(self, module_type: type, key: str) -> None:
         default = _find_class_attribute(module_type, key)
-        if (module_type, key) in self._properties or hasattr(default, "__set__"):
+        # Calls through the class, as with `super()`, need its own method.
+        if (
+            (module_type, key) in self._properties
+            or hasattr(default, "__set__")
+            or callable(default)
+        ):
             return
         self._properties.add((module_type, key))
         original = vars(module_type).get(key, _MISSING)
@@ -148,6 +153,8 @@ class AccessRecorder:
         recorders.remove(self)
         if not recorders:
             del _installations[module_type, key]
+            if not isinstance(vars(module_type).get(key), property):
+                return  # The program has assigned the class's attribute since.
             if original is _MISSING:
                 delattr(module_type, key)
             else:

@@ -1,8 +1,8 @@
 """Finds the attributes of a model's modules that differ from their initial values."""
 
 from argparse import Namespace
-from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections import defaultdict, deque
+from collections.abc import Iterable
 from dataclasses import is_dataclass
 from enum import Enum
 from itertools import compress, repeat
@@ -38,6 +38,8 @@ from epochfence.torch.model.parameters import strip_wrappers
 
 MAX_COPY_BYTES = 4 << 20
 """The initial content of a larger tensor is not kept, so no trial can undo a write to it."""
+MAX_OBJECT_COUNT = 256
+"""Per attribute, which bounds the cost of one that holds a dataset."""
 _IGNORED_KEYS = frozenset(
     {"_parameters", "_buffers", "_modules", "_non_persistent_buffers_set", ACCESSES_KEY}
     | {"_state_dict_pre_hooks", "_load_state_dict_pre_hooks"}  # FSDP2 registers them lazily.
@@ -113,22 +115,25 @@ class ModuleScanner:
             or not is_library_module(type(value).__module__)
         )
 
-    def _iter_contents(self, value: Any, visited: set[int]) -> Iterator[object]:
-        if type(value) in SCALAR_TYPES or id(value) in visited or value in self._saved:
-            return
-        visited.add(id(value))
-        yield value
-        if self._has_visible_attributes(value):
-            yield from self._iter_contents(vars(value), visited)
-        for _, item in list_named_items("", value):
-            yield from self._iter_contents(item, visited)
+    def _list_contents(self, root: object) -> list[object]:
+        """Return `root` and the objects that it contains, the nearest ones first."""
+        contents: dict[int, object] = {}
+        pending = deque([root])
+        while pending and len(contents) < MAX_OBJECT_COUNT:
+            value = pending.popleft()
+            if not (type(value) in SCALAR_TYPES or id(value) in contents or value in self._saved):
+                contents[id(value)] = value
+                if self._has_visible_attributes(value):
+                    pending.appendleft(vars(value))
+                pending.extend(item for _, item in list_named_items("", value))
+        return [*contents.values()]
 
     def _record_contents(
         self, value: object, variables: dict[int, Variable | None]
     ) -> list[tuple[object, Variable]]:
         """`variables` lets the attributes that share an object share its variable."""
         contents = []
-        for item in self._iter_contents(value, set()):
+        for item in self._list_contents(value):
             if id(item) not in variables:
                 if _get_package(item) == "transformers" and hasattr(item, "save_pretrained"):
                     variables[id(vars(item))] = OtherEntryVariable("", vars(item), _METADATA_KEYS)
@@ -230,7 +235,7 @@ class ModuleScanner:
         return bool(self._record_contents(entry[2], {}))
 
     def _describe_object(self, value: Any) -> object:
-        if isinstance(value, Tensor):
+        if isinstance(value, Tensor) and not value.is_nested:
             is_sampled = value.numel() * value.element_size() > MAX_COMPARED_BYTES
             version = get_version(value) if is_sampled else 0
             return value.shape, value.dtype, xxh3_64_hexdigest(sample_tensor(value)), version
@@ -251,5 +256,5 @@ class ModuleScanner:
     def compute_digest(self, path: str) -> str:
         """Equal values have equal digests in all processes."""
         value = entry[2] if (entry := self._find_entry(path)) else _MISSING
-        objects = [*self._iter_contents(value, set())] or [value]
+        objects = self._list_contents(value) or [value]
         return xxh3_64_hexdigest(repr([*map(self._describe_object, objects)]).encode())[:8]

@@ -8,7 +8,7 @@ import sys
 import sysconfig
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator, MutableMapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cache, partial
 from operator import is_
 from typing import Any, Self
@@ -48,16 +48,23 @@ def is_equal(first: Any, second: Any) -> bool:
     return (type(first) in SCALAR_TYPES or isinstance(first, np.generic)) and bool(first == second)
 
 
+def find_storage_address(tensor: Tensor) -> int | None:
+    """Return None unless the tensor has plain memory, which FSDP frees after a forward pass."""
+    local = get_local_tensor(tensor)
+    if type(local) in (Tensor, torch.nn.Parameter) and local.layout == torch.strided:
+        with suppress(RuntimeError):  # A tensor of `torch.vmap` has no storage.
+            return local.untyped_storage().data_ptr() or None
+    return None
+
+
 def sample_tensor(tensor: Tensor) -> bytes:
     """Return all bytes of a tensor of up to MAX_COMPARED_BYTES, and otherwise a sample."""
-    is_plain = type(tensor) is Tensor and tensor.is_cpu and tensor.layout == torch.strided
-    if is_plain and tensor.is_contiguous() and 0 < tensor.nbytes <= MAX_COMPARED_BYTES:
-        return ctypes.string_at(tensor.data_ptr(), tensor.nbytes)  # A tenth of the time below.
-    values = get_local_tensor(tensor).detach()
-    if type(values) is not Tensor or values.layout != torch.strided or values.is_meta:
+    values = get_local_tensor(tensor)
+    if not find_storage_address(values) or values.is_nested or values.is_quantized:
         return b""
-    if values.is_nested or values.is_quantized or not values.numel():
-        return b""
+    if values.is_cpu and values.is_contiguous() and values.nbytes <= MAX_COMPARED_BYTES:
+        return ctypes.string_at(values.data_ptr(), values.nbytes)  # The steps below are slower.
+    values = values.detach()
     if values.nbytes > MAX_COMPARED_BYTES:
         if values.is_contiguous():
             values = values.view(-1)
@@ -70,12 +77,6 @@ def sample_tensor(tensor: Tensor) -> bytes:
 
 def get_version(tensor: Tensor) -> int:
     return 0 if tensor.is_inference() else tensor._version
-
-
-def find_storage_address(tensor: Tensor) -> int | None:
-    local = get_local_tensor(tensor)
-    is_plain = type(local) in (Tensor, torch.nn.Parameter) and local.layout == torch.strided
-    return local.untyped_storage().data_ptr() or None if is_plain else None
 
 
 class Variable:
@@ -147,8 +148,8 @@ class OtherEntryVariable(EntryVariable):
 
 class _TensorVariable(Variable):
     def __init__(self, name: str, tensor: Tensor, max_copy_bytes: float) -> None:
-        self._tensor, local = tensor, get_local_tensor(tensor)
-        is_copied = local.numel() * local.element_size() <= max_copy_bytes
+        self._tensor, self._local = tensor, get_local_tensor(tensor)
+        is_copied = find_storage_address(tensor) and self._local.nbytes <= max_copy_bytes
         super().__init__(name, self._describe_tensor, self._copy_content if is_copied else None)
 
     def _describe_tensor(self) -> object:
@@ -161,19 +162,28 @@ class _TensorVariable(Variable):
     def _record_value(self) -> None:
         super()._record_value()
         if self.is_restorable:
-            self._memory, self._content = self._tensor.data, self._tensor.detach().clone()
+            self._memory, self._content = self._local.data, self._local.detach().clone()
 
     def _copy_content(self, _: object) -> None:
-        with torch.inference_mode(self._tensor.is_inference()):
-            if self._tensor.shape != self._content.shape:
-                self._tensor.data = self._memory
-            self._tensor.data.copy_(self._content)
+        with torch.inference_mode(self._local.is_inference()):
+            if self._local.shape != self._content.shape:
+                self._local.data = self._memory
+            self._local.data.copy_(self._content)
 
     def restore_value(self) -> None:
-        """The version counter does not count the writes of this method."""
-        is_exact = self._value[2] is None
-        if self.is_restorable and (self.is_changed() or not is_exact):
-            self._copy_content(None)
+        """Compare all elements, since this method's own writes have no version.
+
+        An equal tensor is not written, because its memory may be read-only or expanded.
+        """
+        if self.is_restorable and find_storage_address(self._local):
+            actual, expected = self._local.detach(), self._content
+            if actual.shape != expected.shape or not _has_equal_bytes(actual, expected):
+                self._copy_content(None)
+
+
+def _has_equal_bytes(first: Tensor, second: Tensor) -> bool:
+    flat = (each.resolve_conj().contiguous().view(-1) for each in (first, second))
+    return torch.equal(*(each.as_strided([len(each)], [1]).view(torch.uint8) for each in flat))
 
 
 def _list_items(container: Any) -> tuple[Any, ...]:
@@ -218,11 +228,10 @@ def create_content_variable(name: str, value: Any, max_copy_bytes: float) -> Var
             return Variable(name, value.__len__, None)
         return Variable(name, partial(_list_items, value), partial(_replace_items, value))
     if isinstance(value, np.ndarray) and value.flags.writeable and value.dtype.kind in "biufc":
-        if min(value.strides, default=0) < 0 or not value.dtype.isnative:
-            return None
-        value = torch.from_numpy(value)
-    if isinstance(value, Tensor):
-        return None if value.is_nested else _TensorVariable(name, value, max_copy_bytes)
+        with suppress(TypeError, ValueError):  # torch lacks some dtypes and negative strides.
+            value = torch.from_numpy(value)
+    if isinstance(value, Tensor) and not (value.is_nested or value.is_quantized):
+        return _TensorVariable(name, value, max_copy_bytes)
     return Variable(name, *methods) if (methods := find_generator_methods(value)) else None
 
 
