@@ -207,7 +207,7 @@ def test_gradients_leave_once_and_during_the_backward_pass(cluster, monkeypatch)
     with Replica(model, optimizer) as replica:
         run_steps(replica, 1, model)
     assert events[:2] == [model.layers[0].weight.nbytes, "last gradient"]
-    assert events.count(events[0]) == 1
+    assert events.count(events[0]) == events.count("last gradient") == 3  # With two warm-ups.
 
 
 def test_gradient_that_changes_after_its_hook_is_copied_again(cluster):

@@ -646,7 +646,8 @@ def apply_state_on_train_start(script):
 
     callbacks = [ScaleCallback(), ModelCheckpoint("output", save_last=True)]
     module = ScaledModule()
-    fit_module(script, module, ckpt_path="last", max_epochs=3, callbacks=callbacks)
+    options = {"derived_attributes": ["model.scale"]}
+    fit_module(script, module, ckpt_path="last", options=options, max_epochs=3, callbacks=callbacks)
     return module.weight.item()
 
 

@@ -61,7 +61,7 @@ def train(
             gradient = np.zeros(4096, np.float32)
             gradient[step.batch_index] = 1
             if step.is_warmup:
-                record_event("warmup", batch_index=step.batch_index)
+                record_event("warmup", index=step.index, batch_index=step.batch_index)
             marker = Path(f"failed-{GROUP}-{step.index}")
             is_group_fault = GROUP in groups and step.index in fault_steps and not marker.exists()
             if IS_LAST_RANK and (is_group_fault or step.batch_index in batches):

@@ -63,8 +63,8 @@ def run_rank(directory, kind):
     optimizer = torch.optim.SGD(model.parameters(), 0.1, foreach=False)
     with Replica(model, optimizer, data_mesh=data_mesh) as replica:
         loader = replica.create_loader(range(100), 2, shuffle=False)
-        for _, batch in replica.iter_batches(loader, 2):
-            samples += batch.tolist()
+        for step, batch in replica.iter_batches(loader, 2):
+            samples += [] if step.is_warmup else batch.tolist()
             model(torch.outer(batch, torch.arange(3.0)).sin()).square().mean().backward()
             replica.submit_gradients()
         if rank == 0:

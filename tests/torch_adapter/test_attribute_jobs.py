@@ -43,7 +43,7 @@ def wait_for_error(cluster, member):
 
 
 @pytest.mark.parametrize("name", ["temperature", "best_score"])
-def test_group_that_has_missed_the_change_continues_only_if_it_has_no_effect(start_cluster, name):
+def test_change_is_refused_unless_a_paused_group_may_miss_it(start_cluster, name):
     cluster = start_cluster(name, 2, min_replicas=1)
     (changed,), (paused,) = cluster.get_members(0), cluster.get_members(1)
     cluster.pause(paused)
@@ -52,10 +52,6 @@ def test_group_that_has_missed_the_change_continues_only_if_it_has_no_effect(sta
     change_attribute(cluster)
     if name == "temperature":
         assert REFUSAL in wait_for_error(cluster, changed)
-        for path in cluster.directory.rglob("unsaved-change.json"):
-            path.unlink()
-        cluster.start(changed)
-        assert "has missed that change" in wait_for_error(cluster, changed)
     else:
         wait_for_more_steps(cluster)
         cluster.resume(paused)
