@@ -193,6 +193,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A stop that waited for min_epochs ended every later run](lightning-deferred-stop-was-permanent.md)
 - [A thread that logged ended the job](framework-logging-thread.md)
 - [A Trainer callback that unfroze a parameter got advice that it could not follow](trainer-callback-unfroze-parameter.md)
+- [A Trainer's evaluation between two micro-batches differed between groups](trainer-evaluation-differed-between-groups.md)
 - [Accelerate had no main process where a script needed one](accelerate-main-process.md)
 - [Accelerate logged a dry run's loss](accelerate-dry-run-loss.md)
 - [Accelerate's wait_for_everyone() was no barrier](accelerate-barrier.md)

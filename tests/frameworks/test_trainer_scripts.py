@@ -394,6 +394,7 @@ def test_groups_run_main_process_first_in_turn(tmp_path):
 def assume_world_size(script, world_size):
     trainer = create_trainer(script, Model(), num_train_epochs=world_size**2)
     trainer._options.world_size = world_size
+    trainer._options._assumed_inputs["world_size"] = str(world_size)
     try:
         trainer.train()
     except RefusedError as error:

@@ -61,7 +61,7 @@ _ALTERNATIVES = {
 class Trainer(_BaseTrainer):  # type: ignore[misc]
     """Takes the arguments of `transformers.Trainer`. `epochfence` has keywords for the Replica."""
 
-    _is_dry_run = _omits_logs = False
+    _is_dry_run = _omits_logs = _has_batch_seed = False
 
     def __init__(
         self, *arguments: Any, epochfence: Mapping[str, Any] | None = None, **keywords: Any
@@ -351,7 +351,10 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
             self._begin_dataset_epoch(loop, epoch)
         while True:
             with suppress(StepRestartError):
-                self._compute_batch(loop, model)
+                try:
+                    self._compute_batch(loop, model)
+                finally:
+                    self._has_batch_seed = False
                 return
             loop.restart_step()
             self._load_progress(loop)
@@ -375,6 +378,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
             loop.values["progress"] = self._get_progress()
             loop.record_step_start()
             loop.seed_batch()
+        self._has_batch_seed = True
         for index, inputs in enumerate(batches, 1):
             is_last = index == len(batches)
             self.accelerator.gradient_state._set_sync_gradients(is_last)
@@ -464,10 +468,12 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
 
     @contextmanager
     def _use_saved_model(self) -> Iterator[None]:
+        loop = self._loop
         with (
             suspend_hook_guard(),
             self._allow_collectives(),
-            self._loop.use_saved_model() if self._loop else nullcontext(True) as is_saved,
+            loop.use_saved_model() if loop else nullcontext(True) as is_saved,
+            loop.use_evaluation_seed() if loop and self._has_batch_seed else nullcontext(),
             nullcontext() if is_saved and not self._is_dry_run else self._limit_callbacks([]),
         ):
             yield
