@@ -538,7 +538,15 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### Other
 
+- [A frozen machine's rank joined its replacement](replaced-rank-joined-replacement.md)
+- [A frozen rank restarted a collective replay at every step](frozen-rank-restarted-replay.md)
+- [A lost mask, an infinite metric and a loop that ended early](small-wrong-results-of-the-replica.md)
+- [A process that `apply_update` forked read zero gradients](forked-update-read-zeros.md)
 - [A restart readmitted a group that had failed the audit](audit-verdict-lost-in-a-restart.md)
+- [An aggregator admitted a member of another run](aggregator-admitted-other-run.md)
+- [Fast guesses of a token, and a credential in cleartext](weak-tokens-and-cleartext.md)
+- [Gradients after a list's last batch were scaled wrongly, or dropped](common-gradients-of-a-list.md)
+- [Several addresses hid a shared machine](interfaces-hid-shared-machine.md)
 - [The audit ignored unweighted gradients, and the arrays of a whole list](audit-ignored-some-gradients.md)
 - [A URL became a local directory](urls-as-paths.md)
 - [A change next to `break` was dropped](change-at-break-dropped.md)
@@ -612,14 +620,18 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Six failed seeds: one stall at step 0, and five wrong checks](six-seeds-one-stall-at-step-zero.md)
 - [Tests that failed now and then](intermittent-tests.md)
 - [The checker failed two correct jobs in one directory](checker-fails-two-jobs.md)
+- [The checker rejected a job that was given a store](checker-rejected-added-store.md)
 - [The count of early gradient parts depended on scheduling](early-part-count-race.md)
 - [The dashboard and the status showed misleading values](misleading-dashboard-values.md)
+- [The merge of binned operands overflowed](binned-merge-overflowed.md)
 - [The original disks do not resume after their replacements are discarded](discarded-replacements-count-as-lost.md)
 - [The printed data directory did not resume the job](printed-directory-lacked-groups.md)
 - [The root of a partial sum was the sum of the roots](root-of-partial-sum.md)
 - [The selection of connected groups stalled a majority](greedy-selection-stalled-a-majority.md)
 - [The simulated operator refused required forces before step 0](required-stalls-before-step-zero.md)
 - [The status said "training" while no step could be saved](status-training-without-steps.md)
+- [The test of torchtitan's configurations timed out once](torchtitan-configuration-test-timed-out.md)
+- [The watchdog exited before it had reported its member's death](watchdog-exited-before-its-report.md)
 - [Truncated histories passed the checker](truncated-histories-passed.md)
 - [Two groups got one MASTER_PORT](shared-master-port.md)
 - [Two reproductions of the end of a run now stall](bare-majority-in-reproductions.md)
