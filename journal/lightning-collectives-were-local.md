@@ -9,8 +9,8 @@
 **Fix.** With several contributors, all four are refused in training unless `local_collectives=True` declares that the group's own value suffices. The count is that of the step, since a job of one contributor may grow.
 Lightning's own `Timer`, `ModelCheckpoint`, `EarlyStopping` and `log_dir` call the last two between micro-batches and inside `training_step`, so no time window separates them from the program's calls. The caller's module does.
 
-**Cost.** A program that broadcasts a value on which all groups agree needs the option.
+`all_gather` and `reduce` are refused in the validations of `fit()` too, beginning with the sanity check, since they may get a value that the program has kept from a training batch. No validation needs them, since each group evaluates all samples.
 
-**What remains.** A training value that a validation hook gathers covers one group. A refusal would exclude the usual `all_gather` of validation results, which is correct, since each group evaluates all samples.
+**Cost.** A program that gathers validation results, or broadcasts a value on which all groups agree, must omit the call or set the option.
 
 **Test.** `test_collectives_of_the_program_need_a_declaration`.

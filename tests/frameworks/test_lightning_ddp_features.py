@@ -25,29 +25,38 @@ def fit_or_describe_refusal(script, module, **arguments):
 
 def call_collectives(script, local_collectives):
     class CollectiveModule(Module):
-        def observe_batch(self, batch):
+        def call_each_collective(self, phase):
             assert self.trainer.log_dir
             for name in COLLECTIVE_NAMES:
                 try:
-                    assert getattr(self.trainer.strategy, name)(batch) is batch
+                    assert getattr(self.trainer.strategy, name)(self.weight) is self.weight
                 except ConfigurationError as error:
-                    assert f"{name} in training" in str(error)
-                    refused_names.add(name)
+                    assert f"{name} in {phase}" in str(error)
+                    refused_calls.add(f"{name} in {phase}")
+
+        def observe_batch(self, batch):
+            self.call_each_collective("training")
 
         def on_validation_epoch_end(self):
-            for name in COLLECTIVE_NAMES:
-                assert getattr(self.trainer.strategy, name)(True)
+            self.call_each_collective("a validation")
 
-    refused_names, options = set(), {"local_collectives": local_collectives}
+        def test_step(self, *_):
+            self.call_each_collective("a test")
+
+    refused_calls, options = set(), {"local_collectives": local_collectives}
     callbacks = [Timer({"days": 1}), EarlyStopping("error"), ModelCheckpoint(monitor="error")]
-    fit_module(script, CollectiveModule(), options=options, max_epochs=2, callbacks=callbacks)
-    return sorted(refused_names)
+    module = CollectiveModule()
+    trainer = fit_module(script, module, options=options, max_epochs=2, callbacks=callbacks)
+    trainer.test(module, torch.utils.data.DataLoader([0]))
+    return sorted(refused_calls)
 
 
 @pytest.mark.parametrize("local_collectives", [False, True])
 def test_collectives_of_the_program_need_a_declaration(tmp_path, local_collectives):
     job = ScriptJob(tmp_path, call_collectives, 2)
-    expected = [] if local_collectives else sorted(COLLECTIVE_NAMES)
+    calls = [f"{name} in training" for name in COLLECTIVE_NAMES]
+    calls += ["all_gather in a validation", "reduce in a validation"]
+    expected = [] if local_collectives else sorted(calls)
     assert job.run_groups(local_collectives=local_collectives) == [expected] * 2
 
 

@@ -38,6 +38,11 @@ from epochfence.lightning.shuffling import should_add_shuffling
 from epochfence.torch.device.selection import select_device
 
 
+def _is_called_by_lightning() -> bool:
+    """Its own collectives pass loader lengths, paths, decisions on saved values, or a stop."""
+    return str(sys._getframe(2).f_globals.get("__name__")).startswith("lightning.")
+
+
 class _EpochLength:
     """Tells Lightning a group's batches per epoch. The FitDriver supplies them."""
 
@@ -248,19 +253,26 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         return loss
 
     def _check_collective(self, name: str) -> None:
-        """In an evaluation, a group's own value covers all samples."""
-        if self._driver and self._trainer.training and not self._options.allows_local_collectives:
+        """A validation may pass a value of a training batch too, which a tensor does not show."""
+        if self._options.allows_local_collectives or not self._has_several_contributors:
+            return
+        trainer: Any = self.lightning_module._trainer if self.lightning_module else None
+        is_fitting = self._driver and trainer.state.fn == "fit" and trainer.state.stage
+        if is_fitting or (trainer and trainer.sanity_checking):
+            alternative = "omit the call, since each group evaluates all samples"
+            if trainer.training:
+                alternative = "pass the value to self.log in training_step, which averages it"
             refuse_feature(
-                self._has_several_contributors,
-                f"{name} in training, where it would return only this group's value",
-                "pass the value to self.log in training_step, which averages it; if this group's "
-                "own value is sufficient, pass local_collectives=True to EpochfenceStrategy",
+                True,
+                f"{name} in {'training' if trainer.training else 'a validation of fit()'}, where "
+                "it would return only this group's value",
+                f"{alternative}; if this group's own value is sufficient, pass "
+                "local_collectives=True to EpochfenceStrategy",
             )
 
     def _check_agreement(self, name: str) -> None:
-        """Lightning's own callers pass paths, decisions on saved values, or a stop request."""
-        caller_module = sys._getframe(2).f_globals.get("__name__", "")
-        if self._driver and self._driver.has_work() and not caller_module.startswith("lightning."):
+        """After the last step, the groups cannot diverge."""
+        if self._driver and self._driver.has_work() and self._trainer.training:
             self._check_collective(name)
 
     def all_gather(self, tensor: Tensor, *arguments: Any, **keywords: Any) -> Tensor:
@@ -268,15 +280,18 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         return tensor
 
     def reduce(self, tensor: Any, *arguments: Any, **keywords: Any) -> Any:
-        self._check_collective("reduce")
+        if not _is_called_by_lightning():
+            self._check_collective("reduce")
         return tensor
 
     def broadcast(self, obj: Any, src: int = 0) -> Any:
-        self._check_agreement("broadcast")
+        if not _is_called_by_lightning():
+            self._check_agreement("broadcast")
         return obj
 
     def reduce_boolean_decision(self, decision: bool, all: bool = True) -> bool:
-        self._check_agreement("reduce_boolean_decision")
+        if not _is_called_by_lightning():
+            self._check_agreement("reduce_boolean_decision")
         return decision
 
     @suspend_hook_guard()
