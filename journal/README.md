@@ -163,8 +163,10 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [`callback_metrics` lacked a logged name in its first step](lightning-callback-metric-missing.md)
 - [`end_of_dataloader` was never true in training](accelerate-end-of-dataloader.md)
 - [`gather` of a training total covers one group after an evaluation](accelerate-gather-of-training-totals.md)
+- [`LightningModule.backward` could edit one group's gradient](lightning-backward-edited-local-gradient.md)
 - [`loss.backward()` bypassed the refusal of gradient edits under Accelerate](accelerate-gradient-edit-after-tensor-backward.md)
 - [`on_optimizer_step` saw the next `global_step`](trainer-optimizer-step-counter.md)
+- [`sync_batchnorm=True` was ignored](lightning-sync-batchnorm-was-ignored.md)
 - [`sync_gradients` was true in each micro-batch of the first step after `loss.backward()`](accelerate-sync-gradients-after-tensor-backward.md)
 - [`trainer.train_dataloader.sampler` raised AttributeError](lightning-training-loader-attributes.md)
 - [A `Trainer` callback that lowered the accumulation dropped samples](trainer-accumulation-change.md)
@@ -175,9 +177,11 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A group without the best checkpoint returned the last weights](trainer-best-checkpoint-missing.md)
 - [A hang of Accelerate's main process stalled the job for minutes](accelerate-hang-before-main-check.md)
 - [A Lightning callback kept abandoned counts after a rollback](lightning-callback-kept-later-keys.md)
+- [A Lightning strategy's `reduce` returned one group's value](lightning-collectives-were-local.md)
 - [A paused main process still writes files with names of its own](paused-main-process-stays-open.md)
 - [A prepared ChainedScheduler crashed](accelerate-chained-scheduler.md)
 - [A removed Accelerate group was still the main process](accelerate-removed-main-process.md)
+- [A repeated `training_step` writes later weights (open)](lightning-repeated-step-writes-later-weights.md)
 - [A repeated epoch hook drew other random numbers](repeated-epoch-hook-drew-other-numbers.md)
 - [A resized framework job could not resume without the service's log](framework-world-size-after-resize.md)
 - [A restarted group's preparation stopped the training groups](framework-preparation-blocks-training.md)
@@ -194,6 +198,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A thread that logged ended the job](framework-logging-thread.md)
 - [A Trainer callback that unfroze a parameter got advice that it could not follow](trainer-callback-unfroze-parameter.md)
 - [A Trainer's evaluation between two micro-batches differed between groups](trainer-evaluation-differed-between-groups.md)
+- [A validation between two micro-batches lost its write to a buffer](validation-buffer-write-was-lost.md)
 - [Accelerate had no main process where a script needed one](accelerate-main-process.md)
 - [Accelerate logged a dry run's loss](accelerate-dry-run-loss.md)
 - [Accelerate's wait_for_everyone() was no barrier](accelerate-barrier.md)
@@ -219,6 +224,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Lightning dropped `self.log` of `on_train_start`](lightning-train-start-log-dropped.md)
 - [Lightning forgot the inputs of its decisions](lightning-unsaved-decisions.md)
 - [Lightning's `trainer.train_dataloader` was empty](empty-lightning-training-loader.md)
+- [Lightning's `training_step` got no container around its batch](lightning-loader-container-was-dropped.md)
+- [Lightning's groups logged different validation results for one step](lightning-validation-differed-between-groups.md)
 - [Logged means, counts and entries were wrong](framework-logged-values.md)
 - [Outputs in many directories leaked disk space and descriptors](framework-output-leaks.md)
 - [Printing process_index before gather() is refused](accelerate-process-index-read.md)
@@ -228,8 +235,10 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [strategy.connect raised before fit](lightning-connect-without-trainer.md)
 - [sys.exit(0) inside an Accelerate loop does not end the run](accelerate-exit-in-loop.md)
 - [The callback states of `ckpt_path` survived a rollback to step 0](lightning-ckpt-path-outlived-rollback.md)
+- [The documented port of a Lightning script turned shuffling off](lightning-port-dropped-shuffling.md)
 - [The first of two Accelerate optimizers never trained](accelerate-calls-between-optimizers.md)
 - [The Lightning example failed after a short run](lightning-example-without-validation.md)
+- [The state of a DataModule or of `on_save_checkpoint` was lost in a resume](lightning-datamodule-state-was-lost.md)
 - [The Trainer ignored split_batches](trainer-ignored-split-batches.md)
 - [torchtitan neither logged nor validated an audited step](torchtitan-skipped-audited-steps.md)
 - [torchtitan's `ntokens_seen` stayed 0](torchtitan-token-counter-stayed-zero.md)
