@@ -100,6 +100,22 @@ def test_rollback_discards_the_local_weights_and_the_inner_state(workspace, tmp_
     torch.testing.assert_close(actual, expected, rtol=0, atol=0)
 
 
+def test_stopped_job_of_two_groups_resumes_with_its_local_states(workspace, tmp_path):
+    before = "inner = torch.optim.AdamW(model.parameters())"
+    stop = """for step in diloco.iter_steps(1000):
+        train_model([step])
+        if step.index == 3:
+            diloco.replica.request_stop()"""
+    ending = "\n    sys.argv[1] += str(diloco.replica.settings.group)"
+    options = ("--groups=2", "--min-replicas=2", "--heartbeat-timeout=60")
+    train = "train_model(diloco.iter_steps(100))"
+    run_program(workspace, "whole", *options, before=before, body=train + ending)
+    for body in (stop, train):
+        run_program(workspace, "resumed", *options, before=before, body=body + ending)
+    expected, actual = (torch.load(tmp_path / f"{name}0.pt") for name in ("whole", "resumed"))
+    torch.testing.assert_close(actual, expected, rtol=0, atol=0)
+
+
 def test_each_local_step_gets_its_own_micro_batches(workspace):
     body = """loader = diloco.create_loader(range(99), 2, shuffle=False, micro_batch_count=2)
     steps = diloco.iter_batches(loader, 4)

@@ -388,6 +388,35 @@ def test_unsaved_change_is_refused_before_its_step_is_saved(message):
     assert max(program.batch_indexes) == 1
 
 
+def scale_outputs(module, _, outputs):
+    return outputs * module.scale
+
+
+@pytest.mark.parametrize("fragments", [1, 2])
+def test_changed_module_attribute_is_refused_before_a_later_outer_step_depends_on_it(fragments):
+    program = Program()
+    program.model.scale = 1.0
+    program.model.register_forward_hook(scale_outputs)
+    with pytest.raises(ConfigurationError, match=r"model\.scale"), program.create_diloco(fragments):
+        program.run_loop(8, lambda step: step.index == 3 and setattr(program.model, "scale", 2.0))
+    assert max(program.batch_indexes) == 2
+
+
+@pytest.mark.parametrize("options", [{}, {"derived_attributes": ["model.table"]}])
+@pytest.mark.parametrize("fragments", [1, 2])
+def test_cache_passes_its_trials_without_a_loss_of_local_state(fragments, options):
+    program, trial_count = Program(), 0
+    program.model.table = torch.ones(1)
+    with program.create_diloco(fragments, **options) as diloco:
+        for step in diloco.iter_steps(16):
+            if len(program.model.table) <= step.index // 5:
+                program.model.table = torch.ones(step.index // 5 + 1)
+            trial_count += step.is_warmup
+            program.run_step(step.batch_index)
+    assert bool(trial_count) != bool(options)
+    program.assert_equal(Program().run_plain_loop(range(16)))
+
+
 def test_rate_in_the_state_replaces_an_inner_scheduler():
     for final_step in (4, 8):
         program, schedule = Program(), {"lr": 0.1}

@@ -3,6 +3,7 @@
 from collections.abc import Collection
 from dataclasses import dataclass
 
+from torch import nn
 from torch.optim import Optimizer
 
 from epochfence.errors import ProgramRefusedError
@@ -13,11 +14,20 @@ from epochfence.torch.backward.fragments import Fragments
 
 @dataclass(frozen=True)
 class LocalTraining:
+    model: nn.Module
     differences: ExtraDifferences
     optimizers: Collection[Optimizer] = ()
     """These may step inside the loop, and no update has their state."""
     fragments: Fragments = ()
     """If it is not empty, it partitions the trainable parameters, and a step trains one part."""
+
+    def list_restored_objects(self) -> list[object]:
+        """Return what each step takes from the saved state, or from the group's local state."""
+        objects: list[object] = [*self.optimizers, *self.model.parameters()]
+        for module in self.model.modules():
+            names = module._buffers.keys() - module._non_persistent_buffers_set
+            objects += [module._buffers[name] for name in names]
+        return objects
 
     @staticmethod
     def check_command(command: Compute) -> None:

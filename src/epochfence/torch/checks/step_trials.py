@@ -62,12 +62,15 @@ class StepTrials:
         votes: RankVotes,
         saved: SavedObjects,
         derived_attributes: Collection[str],
+        local_model: nn.Module | None = None,
     ) -> None:
+        """The steps of DiLoCo run `local_model` instead of the model of `state`."""
         self._core, self._state, self._votes = core, state, votes
-        self.guard = ModuleStateGuard(state.parameters.model, saved, derived_attributes)
+        model = self._model = state.parameters.model if local_model is None else local_model
+        self.guard = ModuleStateGuard(model, saved, derived_attributes)
         self._is_framework = core.settings.has_partial_warmups
         """A framework repeats a step only after its first computation, from `begin_batches`."""
-        self._previous_replica_step = _ended_steps.get(state.parameters.model, -1)
+        self._previous_replica_step = _ended_steps.get(model, -1)
         self._decoded: tuple[str, Mapping[str, str]] = "", {}
         self._packed: tuple[Mapping[str, str], Any] = {}, create_empty_record()
         self._step: Step | None = None
@@ -246,7 +249,7 @@ class StepTrials:
         trial = self._trial if self._trial and self._trial.has_begun and self.is_in_trial else None
         self._substitution.close()
         self.guard.recorder.close()
-        executor, model = self._core._executor, self._state.parameters.model
+        executor, model = self._core._executor, self._model
         if error is None:
             _ended_steps[model] = min(executor.final_step, self._core._get_state_step(executor))
         if trial and isinstance(error, Exception) and not isinstance(error, EpochfenceError):

@@ -166,7 +166,8 @@ class Synchronizer:
         fragment = models.fragments[(step.index - 1) % len(models.fragments)]
         names = [*(models.trained_names if is_final else fragment), *models.untrained_names]
         models.assign_outer_gradients(set(fragment), set(names))
-        if not step.is_warmup:
+        # A trial that follows its step submits that step, whose local state it has reproduced.
+        if not step.is_warmup or self._replica._is_in_trial:
             self._submission = _Submission(step, names, self._replica.job_id)
 
     def submit_step(self) -> None:

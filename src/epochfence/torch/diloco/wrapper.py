@@ -81,7 +81,6 @@ class DiLoCo:
         self._on_saved, self._on_rollback = on_saved, on_rollback
         if options.get("data_mesh") is None:
             options["data_mesh"] = find_data_mesh(model, get_group_size())
-        options["warmup_check"] = False
         self._modes = OptimizerModes(inner.members)
         copies = WeightCopies(inner.outermost, parameters.named)
         models = self._models = ModelPair(parameters, self.fragments, copies)
@@ -97,7 +96,7 @@ class DiLoCo:
             on_saved=self._handle_saved_step,
             on_rollback=self._handle_rollback,
             _local_training=LocalTraining(
-                models.differences, stepped, shares if len(shares) > 1 else ()
+                model, models.differences, stepped, shares if len(shares) > 1 else ()
             ),
             **options,
         )
