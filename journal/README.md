@@ -126,6 +126,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Trials after stale reads](stale-read-trials.md)
 - [A hook or an optimizer saved steps that no replay could repeat](unreplayable-updates.md)
 - [DiLoCo](diloco.md)
+- [Differences that only some outer steps of DiLoCo have](diloco-extra-differences.md)
 - [Refusing the read instead of following the value](framework-declared-reads.md)
 - [Running a framework's loop on a Replica](framework-integrations.md)
 - [Schedules, small state and metrics in the update](proposals-and-metrics.md)
@@ -463,6 +464,11 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [`zero_grad()` before `accumulate` dropped all micro-batches but the last](zero-grad-before-accumulate-dropped-micro-batches.md)
 - [`zero_grad(set_to_none=False)` had no effect](zero-gradients-were-dropped.md)
 - [torch's current TF32 setting crashed every Replica](tf32-setting-crashed-replica.md)
+- [A GradScaler shrank DiLoCo's outer step](diloco-scaler-shrank-outer-step.md)
+- [DiLoCo discarded changes of the local model](diloco-discarded-local-changes.md)
+- [Master weights undid each synchronization of DiLoCo](diloco-master-weights-undid-sync.md)
+- [A DiLoCo loop ended after a stall, and kept local weights after `break`](diloco-loop-ended-early.md)
+- [DiLoCo lost its local state in aborts, in resumes and at its end](diloco-lost-local-state.md)
 
 ### Disks, recovery and standbys
 
