@@ -31,6 +31,7 @@ class ScaledWeight(nn.Module):
         self.scale, self.width, self.key, self.table, self.factors = 1.0, 1, None, None, [1.0]
         self.count, self.history, self.generator = 0, [], np.random.default_rng(0)
         self.register_buffer("mask", torch.ones(4), persistent=False)
+        self.register_buffer("total", torch.zeros(()), persistent=False)
         self.register_buffer("bias", None, persistent=False)
 
     def forward(self):
@@ -68,7 +69,7 @@ class Process:
             loss = self._run_step(self, index, batch_index)
             (loss if isinstance(loss, torch.Tensor) else self.model()).backward()
             submission = self.trials.finish_step(
-                self._state.collect_contribution,
+                self._state.collect_contribution(),
                 None,
                 lambda arrays: StepSubmission(arrays, None, None),
             )
@@ -175,6 +176,11 @@ def average_mask(process, *_):
     process.model.mask.data.copy_(process.model.mask * 0.9)
 
 
+def scale_by_total(process, *_):
+    (factors := []).append(process.model.total.add_(1).item())
+    process.model.scale = factors[0]
+
+
 def count_until_threshold(process, *_):
     process.model.count += 1
     process.model.scale = 1 + (process.model.count > 40)
@@ -186,7 +192,8 @@ def initialize_from_batch(process, _, batch_index):
 
 
 @pytest.mark.parametrize(
-    "run_step", [draw_scale, average_mask, count_until_threshold, initialize_from_batch]
+    "run_step",
+    [draw_scale, average_mask, scale_by_total, count_until_threshold, initialize_from_batch],
 )
 def test_dependence_is_refused_before_its_first_wrong_step(create_process, run_step):
     expected, actual = compute_plain_gradients(run_step, range(1, 50)), []
@@ -243,6 +250,7 @@ def initialize_lazily(process, *_):
 def add_statistics(process, index, _):
     process.model.count += 1
     process.model.history.append(index)
+    process.model.total.add_(index)
 
 
 @pytest.mark.parametrize("run_step", [assign_in_each_step, initialize_lazily, add_statistics])
@@ -327,7 +335,6 @@ def test_each_value_of_a_cache_needs_two_trials(create_process):
 def test_trials_leave_no_change_and_cause_one_warning(create_process, caplog):
     def log_statistics(process, index, _):
         add_statistics(process, index, _)
-        process.model.mask.data.add_(0)
         process.line = f"{process.model.count} {process.model.history[-1]}"
 
     (process := create_process({}, log_statistics)).train_steps(1, 20)

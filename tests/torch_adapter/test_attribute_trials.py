@@ -5,7 +5,7 @@ import json
 import sys
 import time
 import zlib
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 
 import numpy as np
 import pytest
@@ -430,6 +430,21 @@ def test_job_gets_the_results_of_the_step_and_not_of_its_trial(tmp_path, accumul
     assert computations[4:] == [(3, False), (3, True), (4, True), (4, False), (5, True), (5, False)]
     assert counts[3:] == [1, 1, 2, 2, 3, 3, 4]
     assert_plain_result(model.state_dict(), Program, 5)
+
+
+@pytest.mark.parametrize("has_effect", [False, True])
+def test_trial_compares_only_the_assignments_that_it_makes_too(tmp_path, has_effect):
+    program, best = Program(), {"loss": 0}
+    program.model.count, group = 0, program.optimizer.param_groups[0]
+    refusal = pytest.raises(ConfigurationError, match=r"differs in param_groups\[0\]\['lr'\]")
+    replica = open_replica(tmp_path, program, state={"best": best})
+    with refusal if has_effect else nullcontext(), replica as replica:
+        for step in replica.iter_steps(4):
+            count = program.model.count = program.model.count + (step.index > 1)
+            if has_effect or not step.is_warmup:
+                best["loss"], group["lr"] = step.index, 0.1 / (1 + count * has_effect)
+            program.run_step(step.index, replica.submit_gradients)
+    assert has_effect or best == {"loss": 4}
 
 
 def test_compiled_layers_share_their_graphs_with_watched_attributes(tmp_path):

@@ -47,6 +47,10 @@ def _classify_access(code: CodeType, offset: int) -> tuple[str, range]:
     is_method = following.opname in ("LOAD_METHOD", "LOAD_ATTR")
     end = next((each for each in later if each.opname in ("POP_TOP", "RETURN_VALUE")), later[-1])
     access = _METHOD_ACCESSES.get(following.argval, READ) if is_method else READ
+    # The result of `add_` is the tensor, unless the statement discards it.
+    starts = [(p.lineno, p.col_offset) for i in (instructions[index], end) if (p := i.positions)]
+    if following.argval == "add_" and end.opname == "POP_TOP" and starts[0] == starts[1]:
+        access = EXTENDED
     return access, range(offset + 1, end.offset)
 
 

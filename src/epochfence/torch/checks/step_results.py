@@ -53,6 +53,6 @@ def _is_close(actual: Any, expected: Any, tolerance: float) -> bool:
 
 
 def list_differences(actual: Summary, expected: Summary, tolerance: float) -> list[str]:
-    return [
-        key for key, value in expected.items() if not _is_close(actual.get(key), value, tolerance)
-    ]
+    """Only the step itself makes an assignment that it guards with `not step.is_warmup`."""
+    keys = (key for key in expected if key in actual)
+    return [key for key in keys if not _is_close(actual[key], expected[key], tolerance)]

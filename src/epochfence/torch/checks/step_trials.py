@@ -31,6 +31,7 @@ from epochfence.torch.checks.step_results import Summary
 from epochfence.torch.checks.variables import SavedObjects
 from epochfence.torch.parallel.rank_votes import RankVotes
 from epochfence.torch.training_state import TrainingState
+from epochfence.torch.update_format import STATE_CHANGE_KEY
 
 logger = logging.getLogger(__name__)
 WARNING_TRIAL_COUNT = 8
@@ -132,38 +133,19 @@ class StepTrials:
         paths, self._trial.has_begun = self._trial.reset_paths, True
         self._substitution.enter_context(self.guard.use_initial_values(paths))
 
-    def _collect_results(
-        self,
-        collect: Callable[[], dict[str, Any]],
-        weight: SupportsFloat | None,
-        *,
-        is_compared: bool,
-    ) -> dict[str, Any]:
-        self._part_index += 1
-        if not (is_compared or self._trial):
-            return collect()
-        auxiliary, objects = self._state.auxiliary, self._state.auxiliary.format_objects().items()
-        summary: Summary = {
-            "param_groups": auxiliary.format_options(),
-            "the scheduler": auxiliary.format_schedule(),
-            "the weight": None if weight is None else validate_weight(weight),
-            **{
-                f"state[{n!r}]": text
-                for n, text in objects
-                if n not in auxiliary.job_specific_names
-            },
-        }
-        contribution = collect()
+    def _record_results(self, contribution: dict[str, Any], weight: SupportsFloat | None) -> None:
         results = self._trial.results if self._trial and self.is_in_trial else self._results
-        results[self._part_index] = step_results.summarize_contribution(contribution) | summary
-        return contribution
+        summary = results[self._part_index] = step_results.summarize_contribution(contribution)
+        summary["the weight"] = None if weight is None else validate_weight(weight)
+        if STATE_CHANGE_KEY in contribution:
+            for index, key, value in self._state.auxiliary.changes.assigned_options:
+                summary[f"param_groups[{index}][{key!r}]"] = repr(value)
 
-    def collect_batch(
-        self, collect: Callable[[], dict[str, Any]], weight: SupportsFloat | None
-    ) -> dict[str, Any]:
-        """Wraps the collection of one batch in a loop with `accumulate`."""
-        is_compared = not (self._trial or self._is_discarded) and self.guard.find_untested_paths()
-        return self._collect_results(collect, weight, is_compared=bool(is_compared))
+    def record_batch(self, contribution: dict[str, Any], weight: SupportsFloat | None) -> None:
+        """Call this for each batch of a loop with `accumulate`."""
+        if self._trial or (not self._is_discarded and self.guard.find_untested_paths()):
+            self._record_results(contribution, weight)
+        self._part_index += 1
 
     def _is_base_undone(self) -> bool:
         """The ranks may have undone the previous step between the two computations."""
@@ -179,7 +161,7 @@ class StepTrials:
         is_on_host = self._state.parameters.device.type == "cpu"
         tolerance = step_results.HOST_TOLERANCE if is_on_host else step_results.DEVICE_TOLERANCE
         for index, expected in self._results.items():
-            actual = trial.results.get(index, {})
+            actual = trial.results.get(index, dict.fromkeys(expected))
             if differences := step_results.list_differences(actual, expected, tolerance):
                 if self._is_base_undone():
                     return
@@ -216,19 +198,20 @@ class StepTrials:
 
     def finish_step(
         self,
-        collect: Callable[[], dict[str, Any]],
+        contribution: dict[str, Any],
         weight: SupportsFloat | None,
         prepare_submission: Callable[[dict[str, Any]], StepSubmission],
     ) -> StepSubmission | None:
         """Return None if the step needs another computation before its submission."""
         if (trial := self._trial) and self.is_in_trial:
-            self._collect_results(collect, weight, is_compared=True)
+            self._record_results(contribution, weight)
             return self._finish_trial(trial)
         is_contributed = not self._is_discarded and (weight is None or validate_weight(weight) > 0)
         paths = self._untested_paths = self.guard.finish_computation(is_contributed=is_contributed)
         if lost_paths := [path for path in paths if not self.guard.scanner.is_resettable(path)]:
             raise create_refusal(lost_paths, "it is too large for a test with its initial value")
-        contribution = self._collect_results(collect, weight, is_compared=bool(paths))
+        if trial or paths:
+            self._record_results(contribution, weight)
         if trial:
             self._compare_results(trial)
         is_expected = not self._is_framework and self.guard.is_trial_expected()
