@@ -127,6 +127,14 @@ def test_stop_seals_a_new_index(is_emptied):
     check_promise(store.index.is_sealed)
 
 
+def test_group_outside_the_job_does_not_withhold_the_result_of_a_stop():
+    runner, _ = start_job()
+    runner.run_script("resize A 5 5\nstart 3\nsleep 5\nexpect A group_details.3.state=healing")
+    drain_groups(runner)
+    runner.run_script("sleep 10")
+    assert_last_step_is_sealed(runner)
+
+
 def test_failed_upload_makes_the_service_read_the_index_again():
     """The holders fail on the deleted marker, so that no write of the index is attempted."""
     runner, store = start_job(options="upload_interval=2")

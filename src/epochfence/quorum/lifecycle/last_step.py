@@ -38,7 +38,8 @@ def create_last_step_status(state: JobState) -> LastStepStatus | None:
     is_leaving = any(g.departure.has_started and not g.departure.has_ended for g in state.groups)
     is_storing = table.write is not None or store.is_final_upload_running(state)
     is_pending = (is_stopping or is_leaving) and is_storing
-    staying = (g for g in state.groups if state.is_responsive(g) and not g.departure.has_started)
+    responsive = filter(state.is_responsive, state.configured_groups)
+    staying = (group for group in responsive if not group.departure.has_started)
     if not (is_pending or is_stopping) and any(
         group.is_member or store.can_store_last_step(state, group) for group in staying
     ):
