@@ -8,10 +8,10 @@
 
 **Fix.** The snapshot restores every container and tensor of the optimizers in place, including `param_groups`, attributes and wrapped optimizers. Each rank writes its local state to a file when its `with` block ends. A loop's final step [synchronizes all fragments](diloco-extra-differences.md).
 
-**Still open.** A killed process and a lost disk still reset the inner optimizer. They, and a missed step, drop the group's progress on the fragments that were not due. No attempt was built, for these reasons:
+**Still open.** A killed process and a lost disk still reset the inner optimizer. They, and a missed step, drop the group's progress on the fragments that were not due. These options were considered, and only the second was tried:
 
 - A group's local state differs from every other group's, so only a replication of three times the model per group and outer step would survive a lost disk. That is more traffic than DiLoCo saves.
-- A local write in every outer step would cover a kill. With AdamW and four fragments, it is twelve times the step's update, and must be durable before the step is saved.
+- We wrote the file after every saved outer step. With AdamW and four fragments, that is twelve times the step's update, and a synchronization took 164, 151 and 152 ms instead of 64, 63 and 61 ms. It cannot keep the fragments' progress of a killed group, whose job has moved on, nor help after a lost disk, so it was not kept.
 - The progress of a group that has missed steps is relative to older global weights. Adding it later is another algorithm.
 - A step does not know that a stop or a `break` will follow it, so the global model then lacks the same progress until the job resumes.
 
