@@ -13,6 +13,8 @@ from epochfence.protocol.records import Term
 from epochfence.protocol.service_messages import Recover
 from epochfence.quorum.effects import IndexResult
 from epochfence.quorum.failover.forced_recovery import handle_recover
+from epochfence.testing.simulator import simulate_seed
+from epochfence.testing.simulator.job import FIRST_STORE_SEED
 from epochfence.testing.simulator.store import STORE_URL
 
 NODES = ("A", "0", "1", "2")
@@ -206,3 +208,8 @@ def test_upload_rollback_waits_for_directories_on_other_machines(stored_group):
     job.run_for(5)
     is_waiting = "a machine stores a directory" in (job.get_status().stall_reason or "")
     assert is_waiting == (job.commit is None) == (stored_group is not None)
+
+
+@pytest.mark.parametrize("seed_offset", [124, 133], ids=["one old copy", "offer of the upload"])
+def test_simulated_operator_forces_only_what_the_rules_require(seed_offset):
+    assert not simulate_seed(FIRST_STORE_SEED + seed_offset).failure

@@ -18,6 +18,7 @@ if TYPE_CHECKING:
     from epochfence.testing.simulator.job import Job
 
 IRREPRODUCIBLE_REASON = "no group reproduces its checksum"
+UPLOAD_ROLLBACK_OFFER = "continues from the upload of step"
 LOST_UPDATE_RISK = "which may have been saved"
 FOREIGN_DATA_REASON = "belongs to job"
 OUTSIDE_REASON = re.compile(r"group=(\d+) is outside 0\.\.")
@@ -167,7 +168,7 @@ class Operator(Process):
         old = {g for g in restored if job.disks[g][0].membership.has_participated_in(record.job, g)}
         copies = {g for g in running if job.disks[g][0].is_copy and not job.has_current_disk(g)}
         copies &= intact | old
-        if copies and groups not in (intact, copies):
+        if copies and groups != intact:
             # Only one of them is half a vote.
             counted = min(copies.intersection(record.groups) or copies)
             intact, old = intact - copies, old - copies | {counted}
@@ -274,7 +275,8 @@ class Operator(Process):
         def handle_diagnosis(result: CommandResult) -> None:
             if service.machine.state is None:
                 self._promote_standby(service)
-            if result.risk is None:
+            # A rollback to the upload abandons saved steps, so this operator waits for the disks.
+            if result.risk is None or UPLOAD_ROLLBACK_OFFER in result.text:
                 return
             if IRREPRODUCIBLE_REASON in result.text:
                 running = {member.group for member in self._job.iter_members()}
