@@ -22,7 +22,7 @@ from epochfence.accelerate.exits import leave_at_exit
 from epochfence.accelerate.logged_values import RepeatedLogFilter
 from epochfence.accelerate.main_writes import MainProcessWrites
 from epochfence.accelerate.partial_epoch import PartialEpochGuard
-from epochfence.accelerate.process_state import JobState
+from epochfence.accelerate.process_state import JobAcceleratorState
 from epochfence.accelerate.wrappers import PreparedLoader, TrainingIteration
 from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.frameworks.collectives import guard_collective_functions
@@ -85,7 +85,9 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         """For each unfinished iteration over a whole loader, the models' modes when it last yielded
         a batch in the loop, or None if gradients were disabled then."""
         super().__init__(*arguments, **keywords)
-        self.state = JobState(self._options.world_size, allows_index_reads=allows_index_reads)
+        self.state = JobAcceleratorState(
+            self._options.world_size, allows_index_reads=allows_index_reads
+        )
         assign_member_device(accelerate.PartialState(), self.state)
         guard_collective_functions(accelerate, self._check_collective_function)
         # Each group writes what its machine lacks. With this option, only LOCAL_RANK 0 would.

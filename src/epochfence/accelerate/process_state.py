@@ -7,7 +7,7 @@ from accelerate.state import AcceleratorState
 from epochfence.errors import create_unsaved_change_error
 
 
-class JobState(AcceleratorState):  # type: ignore[misc]
+class JobAcceleratorState(AcceleratorState):  # type: ignore[misc]
     """Shares all other attributes with Accelerate's own state, which describes one process."""
 
     __slots__ = ("_allows_index_reads", "_process_count")

@@ -50,7 +50,7 @@ class CopyLedger:
     def distrust_holders(self, groups: Set[int]) -> None:
         for placements in (self._write_placements, *self._placements.values()):
             for placement in placements:
-                placement.verified_holders -= groups
+                placement.verified_holders.difference_update(groups)
 
     def delete_earlier_checkpoints(self, step: int) -> None:
         for snapshot in [each for each in self._placements if each.step < step]:
