@@ -1,5 +1,6 @@
 """A rank of a group that computes lists. Arguments: a directory, and the name of a case."""
 
+import io
 import os
 import sys
 from contextlib import nullcontext
@@ -75,6 +76,83 @@ def train_replicated_model(model):
                     replica.backward((model(inputs) - inputs).square().mean())
             replica.submit_gradients()
     return model.state_dict()
+
+
+def compare_with_plain_loop(run_batch, **options):
+    """`run_batch(model, inputs)` also gets a module without DDP, whose `no_sync` does nothing."""
+    model, plain = nn.parallel.DistributedDataParallel(create_model(), **options), create_model()
+    with Replica(model, torch.optim.SGD(model.parameters(), 0.1, weight_decay=0.1)) as replica:
+        for step in replica.iter_steps(2, accumulate=True):
+            for batch_index in step.batch_indexes:
+                run_batch(model, create_inputs(2 * batch_index + dist.get_rank()))
+                replica.accumulate_gradients()
+            replica.submit_gradients()
+        torch.save(model, io.BytesIO())
+    plain.no_sync = nullcontext
+    optimizer = torch.optim.SGD(plain.parameters(), 0.1, weight_decay=0.1)
+    for first_index in (0, 2 * LIST_LENGTH):
+        run_batch(
+            plain, torch.cat([create_inputs(first_index + i) for i in range(2 * LIST_LENGTH)])
+        )
+        optimizer.step()
+        optimizer.zero_grad()
+    torch.testing.assert_close(model.module.state_dict(), plain.state_dict())
+
+
+def defer_through_forward_method():
+    def run_batch(model, inputs):
+        with model.no_sync():
+            model.forward(inputs).square().mean().backward()
+
+    compare_with_plain_loop(run_batch)
+
+
+def defer_with_frozen_layer():
+    def run_batch(model, inputs):
+        next(model.parameters()).requires_grad_(False)
+        with model.no_sync():
+            loss = model(inputs).square().mean()
+        loss.backward()
+
+    compare_with_plain_loop(run_batch)
+
+
+def defer_without_gradients():
+    def run_batch(model, inputs):
+        model.requires_grad_(False)
+        with model.no_sync():
+            model(inputs.requires_grad_()).sum().backward()
+        model.requires_grad_(True)
+
+    compare_with_plain_loop(run_batch)
+
+
+def run_further_passes(model, inputs):
+    """Only rank 0 runs them, so a further reduction would never end."""
+    loss = model(inputs).square().mean()
+    if dist.get_rank() == 0:
+        with torch.no_grad():
+            model(inputs)
+    loss.backward()
+
+
+def evaluate_before_backward():
+    compare_with_plain_loop(run_further_passes)
+
+
+def evaluate_before_static_backward():
+    compare_with_plain_loop(run_further_passes, static_graph=True)
+
+
+def log_on_one_rank():
+    def run_batch(model, inputs):
+        model(inputs).square().mean().backward()
+        if dist.get_rank() == 0:
+            with model.no_sync():
+                model(inputs)
+
+    # With this option, a forward pass never rebuilds the buckets, which is a collective.
+    compare_with_plain_loop(run_batch, find_unused_parameters=True)
 
 
 def abandon_deferred_gradient():

@@ -32,7 +32,19 @@ def run_case(directory, name, group_count=1, group_size=2, environment=None, **o
     return [torch.load(directory / f"result-0-{rank}.pt") for rank in range(group_size)]
 
 
-@pytest.mark.parametrize("name", ["train_tied_stages", "abandon_deferred_gradient"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "train_tied_stages",
+        "abandon_deferred_gradient",
+        "defer_through_forward_method",
+        "defer_with_frozen_layer",
+        "defer_without_gradients",
+        "evaluate_before_backward",
+        "evaluate_before_static_backward",
+        "log_on_one_rank",
+    ],
+)
 def test_group_equals_a_plain_loop(tmp_path, name):
     run_case(tmp_path, name)
 

@@ -104,6 +104,95 @@ def test_streams_keep_independent_random_numbers(create_stream):
     assert len(set(numbers)) == len(numbers)
 
 
+class SampledSource(CountingStream):
+    """Shuffles all samples of one source, and adds noise from the global generator."""
+
+    def __init__(self, source_index, seed=None, shard=slice(None)):
+        super().__init__()
+        self.offset, self.shard = source_index * SAMPLE_COUNT, shard
+        self.generator = None if seed is None else torch.Generator().manual_seed(seed)
+        self.order = torch.randperm(SAMPLE_COUNT)
+
+    def __iter__(self):
+        if self.generator:
+            self.order = torch.randperm(SAMPLE_COUNT, generator=self.generator)
+        while self.position < len(order := self.order[self.shard]):
+            self.position += 1
+            yield self.offset + order[self.position - 1], torch.rand(())
+
+
+@pytest.mark.parametrize(
+    "create_stream",
+    [
+        lambda *_: SampledSource(0),
+        lambda index, _: SampledSource(index % 2),
+        lambda index, _: SampledSource(index % 2, seed=index // 2),
+        lambda index, _: SampledSource(min(index, 2), seed=0),
+    ],
+    ids=["one_source", "two_sources", "seeded_sources", "last_pair"],
+)
+def test_streams_that_only_seeds_distinguish_have_different_samples(create_stream):
+    loader = create_loader(create_stream, BATCH_SIZE, stream_count=STREAM_COUNT)
+    assert len({tuple(loader.load_batch(index)[0].tolist()) for index in range(8)}) == 8
+
+
+def test_generators_that_are_seeded_by_source_keep_each_partition():
+    def create_stream(index, _):
+        return SampledSource(index % 2, seed=index % 2, shard=slice(index // 2, None, 2))
+
+    loader = create_loader(create_stream, BATCH_SIZE, stream_count=STREAM_COUNT)
+    samples = torch.cat([loader.load_batch(index)[0] for index in range(2 * PASS_BATCH_COUNT)])
+    assert sorted(samples.tolist()) == list(range(2 * SAMPLE_COUNT))
+
+
+class LaterShuffledShard(ShuffledShard):
+    """Reads pass 0 in order. It shuffles later ones before it takes its share."""
+
+    def set_epoch(self, epoch):
+        self.order = np.random.permutation(SAMPLE_COUNT) if epoch else np.arange(SAMPLE_COUNT)
+
+    def create_order(self):
+        return self.order
+
+
+def declare_seed(stream_type, has_common_seed):
+    return type(stream_type.__name__, (stream_type,), {"has_common_seed": has_common_seed})
+
+
+def describe_loader(stream_type):
+    loader = create_loader(stream_type, BATCH_SIZE, stream_count=STREAM_COUNT)
+    batches = [loader.load_batch(PASS_BATCH_COUNT + index).tolist() for index in range(4)]
+    return loader.order.source_digest, batches
+
+
+@pytest.mark.parametrize(
+    ("stream_type", "expected"),
+    [
+        (LaterShuffledShard, ("74c9288644763762", [137, 131, 54, 220])),
+        (declare_seed(ConstructorShard, False), ("b7b85f6d7fde21bd", [14, 154, 189, 62])),
+    ],
+)
+def test_streams_with_their_own_seeds_have_the_order_of_0_6_0(stream_type, expected):
+    digest, batches = describe_loader(stream_type)
+    assert (digest, [batch[0] for batch in batches]) == expected
+
+
+def test_common_seed_changes_the_sample_order_input():
+    own, common = (describe_loader(declare_seed(LaterShuffledShard, v))[0] for v in (False, True))
+    assert own != common
+
+
+@pytest.mark.parametrize(
+    "has_common_seed",
+    [True, pytest.param(None, marks=pytest.mark.xfail(strict=True, reason="docs/known-issues.md"))],
+)
+def test_partition_that_only_later_passes_draw_has_each_sample_once(has_common_seed):
+    stream_type = declare_seed(LaterShuffledShard, has_common_seed)
+    loader = create_loader(stream_type, BATCH_SIZE, stream_count=STREAM_COUNT)
+    samples = torch.cat([loader.load_batch(PASS_BATCH_COUNT + i) for i in range(PASS_BATCH_COUNT)])
+    assert sorted(samples.tolist()) == list(range(SAMPLE_COUNT))
+
+
 def train_loaders(*loaders):
     """Each of `loaders` is a final step, a batch size and further options."""
     with create_replica() as replica:

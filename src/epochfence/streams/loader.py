@@ -15,7 +15,8 @@ from epochfence.protocol.stream_affinity import STREAM_COUNT_INPUT
 from epochfence.state.memory import Array
 from epochfence.streams import stream_set, table
 from epochfence.streams.items import ItemHandler
-from epochfence.streams.reader import StreamSettings, choose_seeds, run_trial
+from epochfence.streams.reader import StreamSettings, run_trial
+from epochfence.streams.seeds import choose_seeds
 
 
 class StreamLoader:

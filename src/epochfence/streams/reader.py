@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from itertools import chain, islice
 from typing import Any, NamedTuple
 
@@ -47,10 +47,10 @@ class StreamSettings:
     """The ranks that share a stream, each of which takes every `stride`-th part."""
     allows_other_data: bool = False
     """The streams may have other items than the job has read."""
-    has_common_seed: bool = False
-    """All streams begin a pass with equal generators, from which they may draw their partition."""
-    own_generator_indexes: frozenset[int] = frozenset()
-    """The entries of `list_generators` that the program has seeded differently for each stream."""
+    common_seed: int | None = None
+    """With it, all streams begin a pass with equal generators, and may draw their partition."""
+    shared_generators: dict[tuple[int, int], int] = field(default_factory=dict)
+    """By stream and generator, a number that those share which the program has seeded equally."""
 
     @property
     def block_part_count(self) -> int:
@@ -78,7 +78,8 @@ class StreamReader:
         self._seed = settings.seed
         if settings.stream_count > 1:
             self._seed = derive_seed("stream", settings.seed, index)
-        self._pass_seed = settings.seed if settings.has_common_seed else self._seed
+        self._pass_seed = self._seed if settings.common_seed is None else settings.common_seed
+        self.block_seed = self._seed
         self._copy_item = self._handler.create_copier()
         self._stream: Any = None
         self._iterator: Iterator[Any] | None = None
@@ -117,20 +118,21 @@ class StreamReader:
         stream = self.create_stream(pass_index)
         self._handler.prepare_pass(stream, self._pass_seed, pass_index)
         for index, generator in enumerate(self._handler.list_generators(stream)):
-            if index in self._settings.own_generator_indexes:
-                generator.manual_seed(derive_seed("pass", self._seed, pass_index))
+            number = self._settings.shared_generators.get((self._index, index))
+            seed = self._seed if number is None else derive_seed("shared", self._pass_seed, number)
+            generator.manual_seed(derive_seed("pass", seed, pass_index))
         if state is not None:
             stream.load_state_dict(self._handler.decode_state(state))
         self._stream, self._pass_index = stream, pass_index
         iterator: Iterator[Any] = iter(stream)
-        is_common_start = self._settings.has_common_seed and state is None
+        is_common_start = self._settings.common_seed is not None and state is None
         return self._iter_new_pass(iterator, pass_index) if is_common_start else iterator
 
     def _iter_new_pass(self, iterator: Iterator[Any], pass_index: int) -> Iterator[Any]:
         """An `__iter__` that yields runs its first lines, such as a shuffle, in the first read."""
         self._handler.seed_generators(derive_seed("first read", self._pass_seed, pass_index))
         first_items = list(islice(iterator, 1))
-        self._handler.seed_generators(derive_seed("later reads", self._seed, pass_index))
+        self._handler.seed_generators(derive_seed("later reads", self.block_seed, pass_index))
         yield from chain(first_items, iterator)
 
     def _read_block(self, iterator: Iterator[Any], *, is_copied: bool) -> Iterator[Any]:
@@ -140,7 +142,7 @@ class StreamReader:
         state, pass_index = None, self._pass_index
         if first_part and any(map(self.has_cursor, parts)):
             state = self._handler.encode_state(self._stream.state_dict())
-        self._handler.seed_generators(derive_seed("block", self._seed, first_part))
+        self._handler.seed_generators(derive_seed("block", self.block_seed, first_part))
         items: list[Any] = []
         is_new_pass, item_count = False, len(parts) * settings.part_size
         while True:
@@ -211,25 +213,6 @@ class StreamReader:
                 self._block = [self._block[i] for i in generator.permutation(len(self._block))]
             self._iterator = iterator
         return self._block[offset * settings.part_size :][: settings.part_size]
-
-
-def choose_seeds(settings: StreamSettings) -> StreamSettings:
-    """Return `settings` with a common seed, unless only their seeds make the streams differ."""
-    if settings.stream_count == 1:
-        return settings
-    handler, common = settings.handler, replace(settings, has_common_seed=True)
-    with handler.isolate_iteration():
-        first, second = (
-            [handler.compute_digest([each.get_state()]) for each in handler.list_generators(stream)]
-            for stream in (StreamReader(common, index).create_stream(0) for index in range(2))
-        )
-    own_indexes = (i for i, pair in enumerate(zip(first, second, strict=False)) if len({*pair}) > 1)
-    common = replace(common, own_generator_indexes=frozenset(own_indexes))
-    readers = [StreamReader(replace(common, part_size=1, shuffle_window=0), i) for i in range(2)]
-    for index in range(TRIAL_PART_COUNT):
-        if len({handler.compute_digest(reader.read_part(index)) for reader in readers}) > 1:
-            return common
-    return settings
 
 
 def run_trial(settings: StreamSettings) -> tuple[list[Any], bytes]:

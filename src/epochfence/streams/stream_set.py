@@ -244,4 +244,5 @@ def validate_stream_options(stream_count: object, shuffle_window: object) -> Non
 def describe_order(settings: StreamSettings, first_items: list[Any]) -> str:
     """Return the digest of what decides the order of several streams."""
     options = settings.stream_count, settings.shuffle_window
-    return settings.handler.compute_digest([options, *first_items])
+    seeds = [] if settings.common_seed is None else ["common seed"]
+    return settings.handler.compute_digest([options, *seeds, *first_items])

@@ -14,7 +14,8 @@ from epochfence.errors import ConfigurationError
 from epochfence.state.memory import Array
 from epochfence.streams import stream_set
 from epochfence.streams.items import ItemHandler
-from epochfence.streams.reader import StreamSettings, choose_seeds, has_state, run_trial
+from epochfence.streams.reader import StreamSettings, has_state, run_trial
+from epochfence.streams.seeds import choose_seeds
 from epochfence.streams.stream_set import CursorExchange, StreamLayout, StreamSet
 from epochfence.torch.data.item_copies import StreamItemCopier
 from epochfence.torch.data.sampling import SampleOrder

@@ -4,11 +4,13 @@ The Replica takes the gradients after each batch, so no later backward pass woul
 """
 
 import sys
+import weakref
 from contextlib import ExitStack
 from typing import Any
 
 import torch
-from torch import Tensor, nn
+from torch import Tensor, distributed, nn
+from torch.autograd.graph import get_gradient_edge
 from torch.nn.parallel import DistributedDataParallel
 
 from epochfence.errors import ConfigurationError
@@ -26,17 +28,79 @@ class _EmptyBackward(torch.autograd.Function):
         return gradients[0], None
 
 
-def _reduce_replicated_gradients(wrapper: Any) -> None:
+class _ReplicatedReduction:
+    """Observes which backward passes leave gradients that one DDP wrapper has not reduced.
+
+    Its hooks are on the autograd nodes, so a pickle or a copy of the model has none of them.
+    """
+
+    def __init__(self, wrapper: Any, resources: ExitStack) -> None:
+        # The nodes hold this object, and the garbage collector does not traverse them.
+        self._get_wrapper: Any = weakref.ref(wrapper)
+        parameters = wrapper._module_parameters
+        self._indexes = [index for index, each in enumerate(parameters) if each.requires_grad]
+        self._reduced_pass_id: int | None = None
+        self.reset_state()
+        disable: Any = torch.compiler.disable
+        hook = disable(self._record_gradient)
+        for index in self._indexes:
+            node = get_gradient_edge(parameters[index]).node
+            resources.callback(node.register_hook(hook).remove)
+
+    def reset_state(self) -> None:
+        wrapper, self._is_deferred = self._get_wrapper(), False
+        # The first pass of a static graph is always reduced, and not by the reducer's hooks.
+        self._is_first_static_pass = (
+            wrapper.static_graph and not wrapper._static_graph_delay_allreduce_enqueued
+        )
+
+    def _record_gradient(self, *_: object) -> None:
+        """It runs after DDP's own hook of the parameter."""
+        if (wrapper := self._get_wrapper()) is not None:
+            self._is_deferred = not self._is_pass_reduced(wrapper)
+
+    def _is_pass_reduced(self, wrapper: Any) -> bool:
+        if wrapper._use_python_reducer:
+            return bool(wrapper.require_backward_grad_sync)
+        pass_id = torch._C._current_graph_task_id()
+        if self._is_first_static_pass:
+            self._is_first_static_pass, self._reduced_pass_id = False, pass_id
+        if wrapper.require_forward_param_sync or pass_id == self._reduced_pass_id:
+            return True
+        # A forward pass in `no_sync` or `no_grad` may have followed a synchronized one.
+        try:
+            wrapper.reducer._check_reducer_finalized()
+        except RuntimeError:  # A reduction is in progress.
+            self._reduced_pass_id = pass_id
+            return True
+        return False
+
+    def reduce_gradients(self) -> None:
+        wrapper = self._get_wrapper()
+        if self._is_deferred:
+            parameters = [wrapper._module_parameters[index] for index in self._indexes]
+            if any(each.grad is not None for each in parameters):
+                _reduce_replicated_gradients(wrapper, parameters)
+        self.reset_state()
+
+
+def _reduce_replicated_gradients(wrapper: Any, parameters: list[Any]) -> None:
     """DDP's own reducer uses the buckets and the hook of a synchronized pass, and so its bits."""
     if wrapper.static_graph or wrapper._use_python_reducer:
         raise ConfigurationError(
-            "a batch's last forward pass ran in no_sync(), and a DistributedDataParallel with "
+            "a batch's last backward pass ran in no_sync(), and a DistributedDataParallel with "
             "static_graph=True or a Python reducer cannot reduce its gradients afterwards; run "
             "the last pass of every batch outside no_sync()"
         )
+    has_gradients = [each.grad is not None for each in parameters]
+    rank_counts = torch.tensor(has_gradients, dtype=torch.int32, device=parameters[0].device)
+    distributed.all_reduce(rank_counts, group=wrapper.process_group)
     with ExitStack() as restorations, torch.enable_grad():
         loss = torch.zeros((), device="cpu")
-        for parameter in filter(lambda each: each.requires_grad, wrapper._module_parameters):
+        for parameter in parameters:
+            # The reducer waits for all of its parameters, including those that are frozen now.
+            restorations.callback(parameter.requires_grad_, parameter.requires_grad)
+            parameter.requires_grad = True
             loss = _EmptyBackward.apply(loss, parameter)  # type: ignore[no-untyped-call]
             # The program's hooks have seen this batch's gradient already.
             for hooks in filter(
@@ -47,6 +111,9 @@ def _reduce_replicated_gradients(wrapper: Any) -> None:
         wrapper.reducer.prepare_for_forward()
         wrapper.reducer.prepare_for_backward([loss] if wrapper.find_unused_parameters else [])
         torch.autograd.backward(loss)
+    for parameter, rank_count in zip(parameters, rank_counts.tolist(), strict=True):
+        if not rank_count:  # The reducer has assigned zeros, with which an optimizer would step.
+            parameter.grad = None
     wrapper.require_forward_param_sync = True
 
 
@@ -86,22 +153,17 @@ def _reduce_sharded_gradients(group: Any) -> bool:
 
 class DeferredReductions:
     def __init__(self, model: nn.Module, resources: ExitStack) -> None:
-        """It observes the forward passes of DDP, until `resources` is closed."""
+        """It observes the backward passes of DDP, until `resources` is closed."""
         fsdp = sys.modules.get("torch.distributed.fsdp")
         self._sharded_modules: list[Any] = [
             module for module in model.modules() if fsdp and isinstance(module, fsdp.FSDPModule)
         ]
-        self._is_deferred: dict[nn.Module, bool] = {}
-        disable: Any = torch.compiler.disable
-        for module in model.modules():
-            # Without a reducer, DDP all-reduces every gradient also in `no_sync`.
-            if isinstance(module, DistributedDataParallel) and hasattr(module, "reducer"):
-                self._is_deferred[module] = False
-                resources.enter_context(module.register_forward_hook(disable(self._record_pass)))
-
-    def _record_pass(self, wrapper: nn.Module, *_: object) -> None:
-        if torch.is_grad_enabled() and wrapper in self._is_deferred:
-            self._is_deferred[wrapper] = not wrapper.require_backward_grad_sync
+        # Without a reducer, DDP all-reduces every gradient also in `no_sync`.
+        self._wrappers = {
+            module: _ReplicatedReduction(module, resources)
+            for module in model.modules()
+            if isinstance(module, DistributedDataParallel) and hasattr(module, "reducer")
+        }
 
     def _list_all_groups(self) -> list[Any]:
         """A module of `fully_shard([a, b])` shares its groups with the others."""
@@ -110,9 +172,8 @@ class DeferredReductions:
 
     def reduce_gradients(self) -> None:
         """All ranks of a group call this together, after a batch's last backward pass."""
-        for wrapper in [each for each, is_deferred in self._is_deferred.items() if is_deferred]:
-            self._is_deferred[wrapper] = False
-            _reduce_replicated_gradients(wrapper)
+        for reduction in self._wrappers.values():
+            reduction.reduce_gradients()
         was_deferred = any(list(map(_reduce_sharded_gradients, self._list_all_groups())))
         for state in (module._get_fsdp_state() for module in self._sharded_modules):
             context = state._state_ctx
@@ -124,7 +185,8 @@ class DeferredReductions:
 
     def discard_gradients(self) -> None:
         """Drop what FSDP holds of an unsubmitted step, which `zero_grad` does not reach."""
-        self._is_deferred = dict.fromkeys(self._is_deferred, False)
+        for reduction in self._wrappers.values():
+            reduction.reset_state()
         for group in self._list_all_groups():
             group._partial_reduce_output = None
             for parameter in group.fsdp_params:

@@ -1,0 +1,77 @@
+"""Decides whether the streams of a loader begin each pass with a common seed.
+
+Streams that draw their partition need one, and streams that only their seeds distinguish must not
+have one. All others keep their own seeds.
+"""
+
+from collections import Counter
+from dataclasses import replace
+
+from epochfence.errors import ConfigurationError
+from epochfence.streams.reader import TRIAL_PART_COUNT, StreamReader, StreamSettings
+
+SEED_PROBE_STREAM_COUNT = 2
+
+
+def _digest_items(settings: StreamSettings, stream_index: int, item_count: int) -> tuple[str, ...]:
+    """Apart from the program's own generator seeds, every stream gets the same seeds here."""
+    reader = StreamReader(replace(settings, part_size=1, shuffle_window=0), stream_index)
+    reader.block_seed = 0
+    return tuple(settings.handler.compute_digest(reader.read_part(i)) for i in range(item_count))
+
+
+def _digest_generators(settings: StreamSettings, stream_index: int) -> list[str]:
+    handler, stream = settings.handler, StreamReader(settings, stream_index).create_stream(0)
+    return [handler.compute_digest([each.get_state()]) for each in handler.list_generators(stream)]
+
+
+def _find_shared_generators(settings: StreamSettings) -> dict[tuple[int, int], int]:
+    if not any(_digest_generators(settings, index) for index in range(SEED_PROBE_STREAM_COUNT)):
+        return {}
+    states = {
+        (stream_index, generator_index): (generator_index, digest)
+        for stream_index in range(settings.stream_count)
+        for generator_index, digest in enumerate(_digest_generators(settings, stream_index))
+    }
+    counts = Counter(states.values())
+    state_indexes = {state: index for index, state in enumerate(counts)}
+    return {key: state_indexes[state] for key, state in states.items() if counts[state] > 1}
+
+
+def _is_order_seeded(settings: StreamSettings) -> bool:
+    """The first item is ignored, since mere noise in it also depends on the common seed."""
+    other = replace(settings, common_seed=settings.seed + 1)
+    return any(
+        len({_digest_items(each, index, TRIAL_PART_COUNT)[1:] for each in (settings, other)}) > 1
+        for index in range(SEED_PROBE_STREAM_COUNT)
+    )
+
+
+def _has_equal_streams(settings: StreamSettings) -> bool:
+    """Only streams with the same first item are read further."""
+    first_indexes: dict[tuple[str, ...], int] = {}
+    prefixes: dict[int, tuple[str, ...]] = {}
+    for index in range(settings.stream_count):
+        first_index = first_indexes.setdefault(_digest_items(settings, index, 1), index)
+        if first_index != index:
+            for each in {first_index, index} - prefixes.keys():
+                if (prefix := _digest_items(settings, each, TRIAL_PART_COUNT)) in prefixes.values():
+                    return True
+                prefixes[each] = prefix
+    return False
+
+
+def choose_seeds(settings: StreamSettings) -> StreamSettings:
+    """The first stream's attribute `has_common_seed` replaces the probes."""
+    if settings.stream_count == 1:
+        return settings
+    common = replace(settings, common_seed=settings.seed)
+    with settings.handler.isolate_iteration():
+        declared = getattr(StreamReader(common, 0).create_stream(0), "has_common_seed", None)
+        if not isinstance(declared, bool | None):
+            raise ConfigurationError(f"a stream's has_common_seed={declared!r} is not a bool")
+        if declared is False:
+            return settings
+        common = replace(common, shared_generators=_find_shared_generators(common))
+    is_common = declared or (_is_order_seeded(common) and not _has_equal_streams(common))
+    return common if is_common else settings
