@@ -1,5 +1,6 @@
 """A later Replica continues from the job's state, so it refuses a change that it would discard."""
 
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import numpy as np
@@ -11,7 +12,7 @@ from torch_adapter.test_replica import cluster as cluster
 
 import epochfence
 from epochfence import ConfigurationError
-from epochfence.torch import Replica
+from epochfence.torch import DiLoCo, Replica
 
 pytestmark = pytest.mark.usefixtures("cluster")
 
@@ -61,8 +62,22 @@ CHANGES = {
 }
 
 
-@pytest.mark.parametrize("stage", ["first", "second"])
-@pytest.mark.parametrize("subject", CHANGES)
+RECREATIONS = [r"'model\.1\.running_mean'", r"momentum_buffer", r"state\['best'\]"]
+"""The changes that restore initial values."""
+
+
+@pytest.mark.parametrize("subject", RECREATIONS)
+def test_retry_that_recreates_some_objects_resumes_its_stage(subject):
+    train_stage(program := create_program(), "first", 2)
+    CHANGES[subject](program)
+    assert train_stage(program, "first", 3) == {3: 0.025}
+
+
+@pytest.mark.parametrize(
+    ("subject", "stage"),
+    [(each, "second") for each in CHANGES]
+    + [(s, "first") for s in CHANGES if s not in RECREATIONS],
+)
 def test_change_between_replicas_is_refused(subject, stage):
     train_stage(program := create_program(), "first", 2)
     CHANGES[subject](program)
@@ -76,17 +91,86 @@ def test_write_after_the_last_loop_is_refused():
         train_stage(program, "second", 4)
 
 
+def test_exactly_restored_write_after_the_last_loop_is_accepted():
+    def evaluate_other_weights(program):
+        weight = program.model[0].weight.detach().clone()
+        reset_head(program)
+        program.model[0].weight.detach().copy_(weight)
+
+    train_stage(program := create_program(), "first", 2, after_loop=evaluate_other_weights)
+    assert train_stage(program, "second", 3) == {3: 0.025}
+
+
+@pytest.mark.parametrize("is_changed_later", [False, True])
+def test_only_changes_before_a_break_are_accepted(is_changed_later):
+    program = create_program()
+    objects = program.model, program.optimizer, program.scheduler
+    with Replica(*objects, state={"best": program.best}, stage="first") as replica:
+        for step in replica.iter_steps(9):
+            program.best["loss"] = program.optimizer.param_groups[0]["momentum"] = 0.5 / step.index
+            if step.index == 3:
+                break
+            replica.backward(program.model(torch.randn(4, 3)).pow(3).sum())
+            replica.submit_gradients()
+        program.best["loss"] += is_changed_later
+    with pytest.raises(ConfigurationError, match="best") if is_changed_later else nullcontext():
+        assert train_stage(program, "second", 3) == {3: 0.025}
+
+
+def test_tensor_that_an_update_adds_to_param_groups_is_no_change():
+    program = create_program()
+    program.optimizer.register_step_post_hook(
+        lambda optimizer, *_: optimizer.param_groups[0].update(distance=torch.ones(1))
+    )
+    train_stage(program, "first", 2)
+    assert train_stage(program, "second", 3) == {3: 0.025}
+
+
+def freeze_head(program):
+    program.model[0].requires_grad_(False)
+
+
 def test_freeze_before_the_loop_is_refused():
     train_stage(program := create_program(), "first", 2)
     with pytest.raises(ConfigurationError, match="requires_grad changed between"):
-        train_stage(program, "second", 4, lambda p: p.model[0].requires_grad_(False))
+        train_stage(program, "second", 4, freeze_head)
 
 
-def test_recreated_state_resumes_its_stage_and_begins_no_other():
+@pytest.mark.parametrize("method", ["in_step", "frozen_again", "only_between_stages"])
+def test_later_stage_unfreezes_a_layer_only_in_a_step(method):
+    train_stage(program := create_program(), "first", 2, freeze_head)
+    weight = program.model.requires_grad_(True)[0].weight.detach().clone()
+    if method == "in_step":
+        program.model.register_forward_pre_hook(
+            lambda model, _: model.requires_grad_(True) and None
+        )
+    refusal = pytest.raises(ConfigurationError, match="requires_grad changed between")
+    with refusal if method == "only_between_stages" else nullcontext():
+        train_stage(program, "second", 4, freeze_head if method == "frozen_again" else None)
+    assert program.model[0].weight.equal(weight) == (method != "in_step")
+
+
+def test_recreated_state_continues_the_job():
     train_stage(create_program(), "first", 2)
     assert train_stage(create_program(), "first", 3) == {3: 0.025}
-    with pytest.raises(ConfigurationError, match="changed between the Replica of stage='first'"):
-        train_stage(create_program(), "second", 4)
+    assert train_stage(create_program(), "second", 4) == {4: 0.0125}
+    reset_head(program := create_program())
+    with pytest.raises(ConfigurationError, match="changed between the Replica of stage='second'"):
+        train_stage(program, "third", 5)
+
+
+def test_diloco_stage_with_a_new_outer_optimizer_keeps_the_momentum():
+    model = nn.Linear(1, 1, bias=False)
+    nn.init.zeros_(model.weight)
+    inner = torch.optim.SGD(model.parameters(), 1.0)
+    for final_step in (1, 2):
+        outer = torch.optim.SGD(model.parameters(), 1.0, momentum=0.5)
+        with DiLoCo(model, inner, outer, sync_every=1, stage=f"until-{final_step}") as diloco:
+            for _ in diloco.iter_steps(final_step):
+                inner.zero_grad()
+                model.weight.sum().backward()
+                inner.step()
+    assert model.weight.item() == -2.5
 
 
 def test_override_replaces_the_rate_of_a_later_stage():

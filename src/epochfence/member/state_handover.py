@@ -1,7 +1,8 @@
 """Refuses a change of the state between two Replicas, which the job's state would replace."""
 
 import weakref
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
+from typing import NamedTuple
 
 import numpy as np
 from xxhash import xxh3_64_hexdigest
@@ -13,8 +14,19 @@ from epochfence.state.memory import Array
 Description = dict[str, str]
 """A text or a digest for each entry of the state, by the entry's name in an error."""
 MAX_LISTED_NAMES = 5
-_closed_replicas: dict[object, tuple[str, Description, Description]] = {}
-"""By member, the stage of this process's last Replica, and its state when it opened and closed."""
+
+
+class _ClosedReplica(NamedTuple):
+    stage: str
+    opening: Description
+    saved: Description
+    loop_end: Description
+
+
+_closed_replicas: dict[object, _ClosedReplica] = {}
+"""By member, this process's last Replica."""
+_first_openings: dict[object, Description] = {}
+"""By member, the state that the program has created for this process's first Replica."""
 _library_arrays = weakref.WeakValueDictionary[int, Array]()
 
 
@@ -41,30 +53,59 @@ class StateHandover:
         self.describe_state = describe_state
         self.opening: Description = {}
         """The state that the program has given this Replica."""
+        self.loop_end: Description = {}
+        """The program's objects after its last loop, with the changes of an unsubmitted step."""
+        self.recreatable_names: Collection[str] = ()
+        """The entries that every stage may create again."""
+        self.deferred_names: Collection[str] = ()
+        """The entries whose change is reported in `replaced_entries` instead of being refused."""
+        self.replaced_entries: Description = {}
+        """The previous stage's values of those that the program has changed."""
+
+    @property
+    def is_enabled(self) -> bool:
+        return bool(self._stage)
 
     def record_opening(self) -> None:
         self.opening = self.describe_state() if self._stage else {}
+        if self._stage:
+            _first_openings.setdefault(self._key, dict(self.opening))
+
+    def _list_changed_names(self, closed: _ClosedReplica) -> list[str]:
+        opening, first = self.opening, _first_openings[self._key]
+        saved = {name: value for name, value in closed.saved.items() if name in opening}
+        changed = [n for n in saved if opening[n] not in (saved[n], closed.loop_end.get(n))]
+        compared = saved.keys() - self.deferred_names
+        recreated = {name for name in compared if opening[name] == first.get(name)}
+        if recreated == compared:  # It continues like a new process, as in `sh -c "a && b"`.
+            return []
+        if closed.stage != self._stage:
+            recreated &= {*self.recreatable_names}
+            return [name for name in changed if name not in recreated]
+        # A retry resumes its stage. It may create some objects again, or all with other values.
+        trained = {
+            name for name in compared if closed.opening.get(name, saved[name]) != saved[name]
+        }
+        if trained <= {*changed}:
+            return []
+        return [name for name in changed if name in compared - recreated]
 
     def check_opening(self) -> None:
         """Call this before the first loop, at which the job enters the stage."""
-        if self._key not in _closed_replicas:
+        if (closed := _closed_replicas.get(self._key)) is None:
             return
-        stage, initial, closed = _closed_replicas[self._key]
-        names = [name for name in self.opening if name in closed]
-        changed = [name for name in names if self.opening[name] != closed[name]]
-        # To resume a stage, a program may create all of its state again, as after a restart.
-        is_recreated = stage == self._stage and all(
-            name in changed for name in names if initial.get(name, closed[name]) != closed[name]
-        )
-        if changed and not is_recreated:
+        changed = self._list_changed_names(closed)
+        self.replaced_entries = {n: closed.saved[n] for n in changed if n in self.deferred_names}
+        if changed := [name for name in changed if name not in self.replaced_entries]:
             listed = ", ".join(changed[:MAX_LISTED_NAMES])
             listed += ", ..." * (len(changed) > MAX_LISTED_NAMES)
             raise create_unsaved_change_error(
-                f"{listed} changed between the Replica of stage={stage!r} and that of "
+                f"{listed} changed between the Replica of stage={closed.stage!r} and that of "
                 f"stage={self._stage!r}, which continues from the job's saved state and would "
                 "discard the change; pass the previous Replica's objects unchanged, and make the "
                 "change in a step or in its update. To start with other weights or a new "
-                "optimizer, train this stage as a new job from an export"
+                "optimizer, train this stage as a new job from an export. With PyTorch, create "
+                "both Replicas with the same requires_grad flags, and freeze layers afterwards"
             )
         del _closed_replicas[self._key]
 
@@ -72,4 +113,6 @@ class StateHandover:
         """Without `is_own_result`, the state may be a later stage's, as after a restart."""
         _closed_replicas.pop(self._key, None)
         if self._stage and is_own_result:
-            _closed_replicas[self._key] = self._stage, self.opening, self.describe_state()
+            _closed_replicas[self._key] = _ClosedReplica(
+                self._stage, self.opening, self.describe_state(), self.loop_end
+            )

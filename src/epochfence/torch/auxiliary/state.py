@@ -513,6 +513,15 @@ class AuxiliaryState:
             **{f"state[{n!r}]": t for n, t in objects.items() if n not in self.job_specific_names},
         }
 
+    def describe_live_entries(self) -> dict[str, str]:
+        """Return the entries of `describe_saved_entries` that the program's objects hold."""
+        options = enumerate(map(_get_options, self._optimizers.param_groups))
+        return {
+            "param_groups": format_json(["list", *starmap(self._codec.encode_group, options)]),
+            "the scheduler": format_json(encode_value(self.schedulers.get_state())),
+            **{f"state[{name!r}]": text for name, text in self.format_objects().items()},
+        }
+
     def _load_objects(self) -> None:
         for name, value in self._objects.items():
             text = self._saved_objects.get(name, self._initial_objects[name])
