@@ -402,6 +402,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A learner that alone evaluates was never admitted](evaluating-learner-never-admitted.md)
 - [A list counted a weight of two pipeline stages twice in the norm](list-counted-tied-weight-twice.md)
 - [A list lost the gradients that `no_sync` had deferred](list-lost-deferred-gradients.md)
+- [A forward pass in `no_sync` updated a module without gradients](no-sync-forward-updated-idle-module.md)
+- [The forward hook on DDP broke pickles, stalled a group and missed passes](ddp-forward-hook.md)
 - [A loaded best model got the buffers of the last step](loaded-model-lost-buffers.md)
 - [A parameter that an optimizer lists twice kept a placeholder gradient](duplicate-parameter-kept-a-placeholder.md)
 - [A replaced `collate_fn` was ignored](replaced-collate-fn-ignored.md)
@@ -411,6 +413,9 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A scheduler counted as saved because a saved object referred to it](referenced-scheduler-accepted.md)
 - [A second evaluation was refused](second-evaluation-refused.md)
 - [A second stage's new head and optimizer were discarded](stage-discarded-changes.md)
+- [A second Replica refused state that the program had not changed](stage-refused-unchanged-state.md)
+- [A later stage could not unfreeze a layer](stage-could-not-unfreeze.md)
+- [DiLoCo refused a second stage with a new outer optimizer](diloco-stage-was-refused.md)
 - [A step hook drew the same noise for all shards and seeds](equal-noise-on-all-shards.md)
 - [A step hook that reads a loop variable saves steps that cannot be replayed (open)](step-hook-reads-loop-variable.md)
 - [A step hook's own generator made saved steps unreachable](hook-generator-not-refused.md)
@@ -448,6 +453,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [The library's threads drew from the program's generator](global-generator-race.md)
 - [The loader of a second dataset starts inside a pass](second-dataset-starts-inside-a-pass.md)
 - [The loader's seeds broke the partition of stateful streams](stream-seeds-broke-partition.md)
+- [A common seed made streams equal](common-seed-duplicated-streams.md)
+- [An upgrade reshuffled a stream's current pass](upgrade-reshuffled-later-pass.md)
 - [The norm counted a weight of two pipeline stages twice](shared-weight-counted-twice.md)
 - [The parts of a split activation share a dropout mask](split-activation-shares-dropout-mask.md)
 - [The search for custom schedulers crashed other threads](scheduler-search-crashed-threads.md)
