@@ -15,14 +15,22 @@ from epochfence.errors import ConfigurationError
 from epochfence.protocol.records import MAX_GROUP_COUNT, get_lineage_id
 
 
-def _wait_for_copies(quorum: str, token_file: Path | None, job_id: str, deadline: float) -> None:
-    """Return once the machines of the removed groups may be switched off."""
+def _wait_for_copies(
+    quorum: str, token_file: Path | None, job_id: str, deadline: float, group_count: int
+) -> None:
+    """Return once the machines of the groups from `group_count` on may be switched off."""
     reported_steps: list[int] = []
     while True:
         with suppress(OSError, CommandError):  # The service may be restarting.
             status = fetch_recovered_status(quorum, token_file)
             if status.job_id and get_lineage_id(status.job_id) != get_lineage_id(job_id):
                 break  # The run has ended, and another job listens at its address.
+            if status.job_id and status.group_count > group_count:
+                raise ConfigurationError(
+                    f"a later resize has grown the job from {group_count} to {status.group_count} "
+                    "groups during the copies; keep all data directories, and run resize with "
+                    f"--groups {status.group_count} to wait for the remaining copies"
+                )
             if status.job_id and not status.is_surplus_needed:
                 return
             if status.is_finished:
@@ -92,5 +100,5 @@ def resize_job(
     result = execute_operation(quorum, token_file, status.job_id, command, timeout)
     is_repeated = (groups, min_replicas) == (status.group_count, status.min_replicas)
     if groups < status.group_count or is_repeated or status.is_surplus_needed:
-        _wait_for_copies(quorum, token_file, status.job_id or "", deadline)
+        _wait_for_copies(quorum, token_file, status.job_id or "", deadline, groups)
     print(result)

@@ -94,7 +94,11 @@ def is_surplus_needed(state: JobState) -> bool:
 
 
 def is_shrink_unfinished(state: JobState) -> bool:
-    job = state.epoch.job if state.epoch else None
-    if job is None or job.resize_epoch in (0, *(epoch for _, epoch in job.additions)):
+    """A growth does not end the copies of an earlier shrink."""
+    if state.epoch is None:
+        return False
+    job = state.epoch.job
+    is_last_resize_growth = job.resize_epoch in (0, *(epoch for _, epoch in job.additions))
+    if is_last_resize_growth and max(job.earlier_group_counts, default=0) <= job.group_count:
         return False
     return not state.is_recovered or is_surplus_needed(state)
