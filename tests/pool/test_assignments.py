@@ -273,3 +273,17 @@ def test_standby_that_knows_no_job_fills_no_vacancy(has_job):
     pool.connect_machine(replace(record, machine_id="other", position=2, recorded_epochs={}))
     pool.run_for(10)
     assert (pool.get_positions()["spare"] == 1) == has_job
+
+
+@pytest.mark.parametrize("failed_group", [2, 3])
+def test_cordon_counts_every_group_of_a_machine(failed_group):
+    groups = {group: GroupView("round", True) for group in range(4) if group != failed_group}
+    view = JobView(4, 3, "job", (0, 5), is_recovered=True, groups=groups, member_count=3)
+    pool = ScriptedPool(view)
+    pool.shape = PoolShape(1, 2)
+    for position in range(2):
+        pool.connect_machine(create_record(f"m{position}", position), launcher_id="round")
+    pool.pool.review_pool(view, pool.now)
+    pool.update_report("m1", health_error="ECC errors")
+    pool.pool.review_pool(view, pool.now)
+    assert "not cordoned, since that would leave 2 groups" in pool.get_status("m1").detail

@@ -67,12 +67,13 @@ class Machine:
         return self.report.record.get_recorded_epoch(position)
 
     def find_group(self, view: JobView) -> GroupView | None:
-        """Return the first group of the reported position, if it runs on this machine."""
+        """Return a group of the reported position that runs on this machine, a member if any."""
         report = self.report
         if report.record.position is None or report.launcher_id is None:
             return None
-        group = view.groups.get(report.shape.get_groups(report.record.position).start)
-        return group if group and group.launcher_id == report.launcher_id else None
+        groups = map(view.groups.get, report.shape.get_groups(report.record.position))
+        own = (group for group in groups if group and group.launcher_id == report.launcher_id)
+        return max(own, key=lambda group: group.is_member, default=None)
 
     def is_training(self, view: JobView) -> bool:
         group = self.find_group(view)
