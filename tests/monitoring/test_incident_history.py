@@ -76,6 +76,8 @@ def test_format_1_is_read_and_then_replaced(tmp_path):
 def test_file_that_a_backup_links_is_replaced(tmp_path):
     file = IncidentFile(tmp_path)
     file.replace_records([create_entry(0)])
-    (tmp_path / "backup").hardlink_to(file.path)
-    assert file.read_records() == [create_entry(0)]
-    assert file.needs_rewrite
+    (backup := tmp_path / "backup").hardlink_to(file.path)
+    expected = backup.read_bytes()
+    file.append_records([create_entry(1)])
+    assert backup.read_bytes() == expected
+    assert file.read_records() == [create_entry(0), create_entry(1)]

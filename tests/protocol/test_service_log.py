@@ -187,3 +187,16 @@ def test_log_that_is_moved_during_its_use_leaves_its_id_to_the_recreated_one(tmp
         (tmp_path / "original").rename(tmp_path / "moved")
         log.append_records([create_commit(1)])
     assert [read_log_id(tmp_path / name) for name in ("original", "moved")] == [7, 0]
+
+
+def test_open_log_leaves_a_hard_linked_backup_unchanged(tmp_path):
+    original, backup = tmp_path / "original", tmp_path / "backup"
+    with closing(ServiceLog(original)) as log:
+        log.append_records([create_commit(1)])
+        shutil.copytree(original, backup, copy_function=os.link)
+        expected = {path: path.read_bytes() for path in backup.iterdir()}
+        log.append_records([create_commit(2)])
+    assert {path: path.read_bytes() for path in backup.iterdir()} == expected
+    for directory, step in ((backup, 1), (original, 2)):
+        with closing(ServiceLog(directory)) as log:
+            assert log.initial_records == [create_commit(step)]

@@ -23,7 +23,7 @@ from epochfence.protocol.records import (
 )
 from epochfence.quorum.log_reserve import LogReserve
 from epochfence.recovery.logs import LOG_FILE_NAME, read_current_records
-from epochfence.system.directories import create_directory, sync_directory
+from epochfence.system.directories import copy_linked_file, create_directory
 from epochfence.system.directory_lock import DirectoryLock, DirectoryLockedError
 
 logger = logging.getLogger(__name__)
@@ -99,14 +99,8 @@ def _confirm_corruption(path: Path) -> None:
 
 
 def _copy_linked_files(path: Path) -> None:
-    """Replace each file that has a hard link, as in a backup, since SQLite writes in place."""
-    for source in (path.with_name(path.name + suffix) for suffix in ("", "-wal", "-shm")):
-        if source.exists() and source.stat().st_nlink > 1:
-            copy = Path(shutil.copy(source, path.with_suffix(".partial")))
-            with copy.open("rb") as file:
-                os.fsync(file.fileno())
-            copy.replace(source)
-            sync_directory(path.parent)
+    for suffix in ("", "-wal", "-shm"):
+        copy_linked_file(path.with_name(path.name + suffix))
 
 
 def _read_or_replace_log(path: Path) -> list[LogRecord]:
@@ -190,11 +184,19 @@ class ServiceLog:
                 self.initial_records[index] = cleared
         self._database.execute(f"PRAGMA application_id = {checksum}")
 
-    def _reopen_if_deleted(self) -> list[LogRecord]:
+    def _reopen_linked_files(self) -> None:
+        """Leave the open files to their backup. SQLite's close does not write a replaced file."""
+        self._reserve.retry_write(lambda: _copy_linked_files(self._path))
+        self.close()
+        self._open_log()
+
+    def _reopen_if_needed(self) -> list[LogRecord]:
         """Return the records that a recreated log lacks. SQLite goes on writing a deleted file."""
         try:
             with suppress(FileNotFoundError):
-                if os.path.samestat(self._file_status, self._path.stat()):
+                if os.path.samestat(self._file_status, file_status := self._path.stat()):
+                    if file_status.st_nlink > 1:
+                        self._reopen_linked_files()
                     return []
             records = read_current_records(self._database)
         except (OSError, ValueError, sqlite3.Error) as error:
@@ -209,7 +211,7 @@ class ServiceLog:
 
     def append_records(self, records: Sequence[LogRecord]) -> None:
         """Write `records` in one transaction that is durable on return."""
-        records = [*self._reopen_if_deleted(), *records]
+        records = [*self._reopen_if_needed(), *records]
         payloads = [(type(record).__name__, msgspec.msgpack.encode(record)) for record in records]
         self._append_count += 1
         try:

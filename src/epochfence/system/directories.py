@@ -1,6 +1,7 @@
 """Creates directories that survive a power loss."""
 
 import os
+import shutil
 from pathlib import Path
 
 
@@ -26,3 +27,13 @@ def create_directory(directory: Path) -> None:
         path = path.parent
         if os.access(path, os.R_OK | os.W_OK):
             sync_directory(path)
+
+
+def copy_linked_file(path: Path) -> None:
+    """Replace `path` with a copy if it has a hard link, so that a write changes no backup."""
+    if path.exists() and path.stat().st_nlink > 1:
+        copy = Path(shutil.copy(path, path.with_suffix(".partial")))
+        with copy.open("rb") as file:
+            os.fsync(file.fileno())
+        copy.replace(path)
+        sync_directory(path.parent)

@@ -11,6 +11,7 @@ import msgspec
 from epochfence.errors import ConfigurationError, StorageError
 from epochfence.protocol.incidents import IncidentRecord, TrainingClock
 from epochfence.quorum.incidents.history import MAX_INCIDENT_COUNT, IncidentHistory
+from epochfence.system.directories import copy_linked_file
 
 logger = logging.getLogger(__name__)
 FILE_NAME = "incidents.log"
@@ -44,7 +45,6 @@ class IncidentFile:
     def read_records(self) -> list[IncidentRecord]:
         try:
             lines = list(filter(None, self.path.read_bytes().split(b"\n")))
-            is_linked = self.path.stat().st_nlink > 1  # An append would change that backup.
         except FileNotFoundError:
             return []
         except OSError as error:
@@ -52,7 +52,7 @@ class IncidentFile:
         payloads = [line[9:] for line in lines if line == _format_line(line[9:])]
         if corrupt_count := len(lines) - len(payloads):
             logger.warning("%s has %d corrupt lines, which are dropped", self.path, corrupt_count)
-        self._line_count = 0 if corrupt_count or is_linked else len(lines)
+        self._line_count = 0 if corrupt_count else len(lines)
         records = []
         for value in map(_decoder.decode, payloads):
             if not isinstance(value, int):
@@ -70,6 +70,7 @@ class IncidentFile:
     def append_records(self, records: Sequence[IncidentRecord]) -> None:
         """After an OSError, as for a deleted file, `needs_rewrite` is true."""
         line_count, self._line_count = self._line_count, 0
+        copy_linked_file(self.path)
         _write_values(self.path, os.O_APPEND, records)
         self._line_count = line_count + len(records)
 
