@@ -44,7 +44,7 @@ class ForeignJobError(RefusedError):
 
 
 class RestartRequiredError(EpochfenceError):
-    """The warm-up check needs a second process to tell noise from undeclared state."""
+    """A new process must continue, for the warm-up check or after a rollback into a past loop."""
 
 
 class ProgramRefusedError(RefusedError):

@@ -23,6 +23,7 @@ from epochfence.errors import (
 from epochfence.healing import describe_environment
 from epochfence.member.batch_list import BatchList
 from epochfence.member.inputs import InputValue, MemberInputs
+from epochfence.member.loops import LoopHistory
 from epochfence.member.program import ProgramRecorder, validate_stage
 from epochfence.member.runtime import MemberRuntime
 from epochfence.member.settings import SettingKeywords, load_settings
@@ -188,6 +189,7 @@ class Replica:
         self._has_joined = self._is_in_callback = self._has_requested_drain = False
         self._has_requested_stop = self._has_trained = False
         self._finished_step = self._confirmed_step = self._computed_step = NO_STEP
+        self._loops = LoopHistory()
 
     def __enter__(self) -> Self:
         if self._runtime is not None:
@@ -199,7 +201,7 @@ class Replica:
         self._finished_step, self._unsubmitted, self._refused_gradients = NO_STEP, None, None
         self._has_joined, self._opening_pid, self._confirmed_step = False, os.getpid(), NO_STEP
         self._has_requested_drain = self._has_requested_stop = self._has_trained = False
-        self._computed_step = NO_STEP
+        self._computed_step, self._loops = NO_STEP, LoopHistory()
         self._handover.record_opening()
         if self._tracer:
             self._tracer.load_initial_state()
@@ -425,6 +427,7 @@ class Replica:
         runtime.send_reply(SetFinalStep(final_step))
         # A step that an abandoned iterator yielded is yielded once more.
         self._is_iterator_new = True
+        self._loops.begin_loop()
 
         def get_next_step() -> Step | None:
             try:
@@ -467,6 +470,7 @@ class Replica:
             if self._finished_step >= final_step:
                 executor.threads.wait_for_readers()
                 step = self._get_state_step(executor)
+                self._loops.end_loop(min(step, final_step))
                 is_stopped = step < final_step or self._has_requested_stop
                 self._program.update_state(
                     finished_step=step, is_stopped=is_stopped, awaited_run_number=0
@@ -483,6 +487,7 @@ class Replica:
                 self._batches.begin_computation(command)
                 self._has_trained |= not command.is_warmup
                 self._computed_step = self._computed_step if command.is_warmup else command.step
+        self._loops.begin_step(self._unsubmitted.step, self.job_id)
         self._weight, self._has_parts = None, False
         single_batch = self._get_isolated_batch(self._unsubmitted)
         batches = self._batches.begin_step(accumulate=accumulate, single_batch=single_batch)
