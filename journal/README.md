@@ -249,6 +249,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### Exports
 
+- [A continuing job gave up on the quarantined batches](export-with-quarantine-gave-up.md)
 - [A damaged or archived export ended every launcher](damaged-export-ends-job.md)
 - [A failure after the last step skipped the final export](late-failure-skipped-final-export.md)
 - [A final export without one rank counted as written](incomplete-final-export.md)
@@ -263,6 +264,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A truncated export counted toward `--keep`](truncated-export-counts-as-kept.md)
 - [An emptied final export is not replaced](empty-final-export.md)
 - [An export beside a rollback deleted the new history's checkpoint](rollback-export-deletes-checkpoint.md)
+- [An export counted skipped batches as consumed](skipped-batches-counted-as-consumed.md)
 - [An export failed during a resume or a shrink](export-during-resume-or-shrink.md)
 - [An export had an older or an abandoned step](export-had-another-step.md)
 - [An export ignored its timeout while sources were silent](export-timeout-with-silent-sources.md)
@@ -286,6 +288,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 - [A cancelled growth kept its heals](cancelled-growth-kept-its-heals.md)
 - [A fixed index after a resize](positions-after-a-resize.md)
+- [A growth confirmed an unfinished shrink](growth-confirmed-unfinished-shrink.md)
 - [A growth lost the majority](growth-loses-majority.md)
 - [A growth stops the run after the added groups have closed a Replica](growth-after-closes-stops-the-run.md)
 - [A job that resumed on two groups could not shrink](shrink-to-two-refused.md)
@@ -296,6 +299,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A released directory waits for no growth](released-directory-waits-for-no-growth.md)
 - [A repeated shrink with another minimum did not wait for the copies](repeated-shrink-does-not-wait.md)
 - [A rollback between two Replicas calls no `on_rollback`](rollback-between-replicas-unannounced.md)
+- [A rollback into an earlier loop mixed two datasets](rollback-mixed-two-loops.md)
 - [A rollback on a full disk lost the reserve](rollback-lost-reserve.md)
 - [A rollback undid earlier skips and requeues](rollback-forgets-skips-and-requeues.md)
 - [A service crash in a large growth stalled the job](service-crash-in-a-growth.md)
@@ -388,22 +392,25 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 ### PyTorch and data loading
 
 - [A "first" buffer was spliced from several batches](list-spliced-integer-buffer.md)
+- [A DiLoCo loop ended after a stall, and kept local weights after `break`](diloco-loop-ended-early.md)
+- [A GradScaler shrank DiLoCo's outer step](diloco-scaler-shrank-outer-step.md)
 - [A GradScaler stalled the job](loss-scale-stalls.md)
 - [A `BatchSampler` as `sampler` crashed the loader](unbatched-loader-getitems.md)
 - [A bit that flipped in a stored gradient was saved](corrupt-gradient-saved.md)
 - [A changed buffer with an infinity stalled the job](infinite-buffer-stalls.md)
+- [A common seed made streams equal](common-seed-duplicated-streams.md)
 - [A continuing job trained on skipped batches](skipped-batches-return-in-a-chain.md)
 - [A continuing job warmed up on a skipped batch](warm-up-on-a-skipped-batch.md)
 - [A dataset that grew was trained on its first length](dataset-length-change-ignored.md)
 - [A failure in the last steps skipped batches](gaps-in-the-last-batches.md)
 - [A finished job left hundreds of good batches pending](rejected-batches-left-pending.md)
+- [A forward pass in `no_sync` updated a module without gradients](no-sync-forward-updated-idle-module.md)
 - [A late verification released the next gradient](late-verification-released-next-gradient.md)
+- [A later stage could not unfreeze a layer](stage-could-not-unfreeze.md)
 - [A learner ended its loop on a fork's step with the parent's job id](learner-ended-its-loop-with-the-parent-job-id.md)
 - [A learner that alone evaluates was never admitted](evaluating-learner-never-admitted.md)
 - [A list counted a weight of two pipeline stages twice in the norm](list-counted-tied-weight-twice.md)
 - [A list lost the gradients that `no_sync` had deferred](list-lost-deferred-gradients.md)
-- [A forward pass in `no_sync` updated a module without gradients](no-sync-forward-updated-idle-module.md)
-- [The forward hook on DDP broke pickles, stalled a group and missed passes](ddp-forward-hook.md)
 - [A loaded best model got the buffers of the last step](loaded-model-lost-buffers.md)
 - [A parameter that an optimizer lists twice kept a placeholder gradient](duplicate-parameter-kept-a-placeholder.md)
 - [A replaced `collate_fn` was ignored](replaced-collate-fn-ignored.md)
@@ -411,11 +418,9 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A reset inside `use_saved_state()` was dropped](flag-reset-in-evaluation-dropped.md)
 - [A rollback overwrote the program's own tensor](assigned-buffer-overwritten.md)
 - [A scheduler counted as saved because a saved object referred to it](referenced-scheduler-accepted.md)
+- [A second Replica refused state that the program had not changed](stage-refused-unchanged-state.md)
 - [A second evaluation was refused](second-evaluation-refused.md)
 - [A second stage's new head and optimizer were discarded](stage-discarded-changes.md)
-- [A second Replica refused state that the program had not changed](stage-refused-unchanged-state.md)
-- [A later stage could not unfreeze a layer](stage-could-not-unfreeze.md)
-- [DiLoCo refused a second stage with a new outer optimizer](diloco-stage-was-refused.md)
 - [A step hook drew the same noise for all shards and seeds](equal-noise-on-all-shards.md)
 - [A step hook that reads a loop variable saves steps that cannot be replayed (open)](step-hook-reads-loop-variable.md)
 - [A step hook's own generator made saved steps unreachable](hook-generator-not-refused.md)
@@ -429,6 +434,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [An override was lost if other groups replaced its aborted step](override-lost-with-aborted-step.md)
 - [An undeclared scheduler restarted with its process](undeclared-scheduler.md)
 - [An undone step left a Lightning module in eval mode](undone-step-interrupted-hooks.md)
+- [An upgrade reshuffled a stream's current pass](upgrade-reshuffled-later-pass.md)
 - [Another `micro_batch_count` repeated or skipped samples](micro-batch-count-change.md)
 - [Another order of modules lost optimizer state and blocked replays](parameter-order.md)
 - [Assigning `data` detached a tensor from the saved state](tensor-data-assignment.md)
@@ -438,23 +444,27 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Clipping after a list's last batch had no effect](list-ignored-clipping.md)
 - [Clipping omitted trainable parameters outside the optimizer](clipping-omitted-unoptimized-parameters.md)
 - [Debian's host name was advertised as a loopback address](advertised-loopback-alias.md)
+- [DiLoCo discarded changes of the local model](diloco-discarded-local-changes.md)
+- [DiLoCo lost its local state in aborts, in resumes and at its end](diloco-lost-local-state.md)
+- [DiLoCo refused a second stage with a new outer optimizer](diloco-stage-was-refused.md)
 - [Each epoch's loader kept its workers](loader-workers-leaked.md)
 - [Each loop read a stream again from the start of its pass](stream-reread-per-loop.md)
 - [Each stream item retained a copy of its corpus](stream-items-retained-corpus.md)
 - [Integer buffers were averaged, and buffers hid outliers](integer-buffer-mean.md)
 - [Lists bypassed three further rules of the plain loop](lists-bypassed-checks.md)
 - [Loader workers and DataLoader subclasses did not behave as in torch](loader-iteration-ignored.md)
+- [Master weights undid each synchronization of DiLoCo](diloco-master-weights-undid-sync.md)
 - [Momentum from 0 ended the job without naming a remedy](late-momentum-refused.md)
 - [On a device, a process's first random draw for a shard differed](device-shard-noise-depended-on-process.md)
 - [On a device, correct dropout of a sharded DTensor was refused](device-dropout-was-refused.md)
 - [Other micro-batches repeated and skipped a stream's samples](stream-window-depended-on-micro-batches.md)
+- [Skipped batches defeated the check of a pass](skip-defeated-pass-check.md)
 - [The error for a wrapping optimizer blamed the loop](wrapped-optimizer-error.md)
+- [The forward hook on DDP broke pickles, stalled a group and missed passes](ddp-forward-hook.md)
 - [The launcher killed a program that saved its model](work-after-the-loop-killed.md)
 - [The library's threads drew from the program's generator](global-generator-race.md)
 - [The loader of a second dataset starts inside a pass](second-dataset-starts-inside-a-pass.md)
 - [The loader's seeds broke the partition of stateful streams](stream-seeds-broke-partition.md)
-- [A common seed made streams equal](common-seed-duplicated-streams.md)
-- [An upgrade reshuffled a stream's current pass](upgrade-reshuffled-later-pass.md)
 - [The norm counted a weight of two pipeline stages twice](shared-weight-counted-twice.md)
 - [The parts of a split activation share a dropout mask](split-activation-shares-dropout-mask.md)
 - [The search for custom schedulers crashed other threads](scheduler-search-crashed-threads.md)
@@ -471,11 +481,6 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [`zero_grad()` before `accumulate` dropped all micro-batches but the last](zero-grad-before-accumulate-dropped-micro-batches.md)
 - [`zero_grad(set_to_none=False)` had no effect](zero-gradients-were-dropped.md)
 - [torch's current TF32 setting crashed every Replica](tf32-setting-crashed-replica.md)
-- [A GradScaler shrank DiLoCo's outer step](diloco-scaler-shrank-outer-step.md)
-- [DiLoCo discarded changes of the local model](diloco-discarded-local-changes.md)
-- [Master weights undid each synchronization of DiLoCo](diloco-master-weights-undid-sync.md)
-- [A DiLoCo loop ended after a stall, and kept local weights after `break`](diloco-loop-ended-early.md)
-- [DiLoCo lost its local state in aborts, in resumes and at its end](diloco-lost-local-state.md)
 
 ### Disks, recovery and standbys
 
@@ -507,6 +512,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A run with a changed `apply_update` saved steps that no program could replay](changed-update-lost-head-checkpoint.md)
 - [A run without steps forgot its settings](run-without-steps-forgot-settings.md)
 - [A run's last checkpoint did not use the reserve](last-checkpoint-ignored-reserve.md)
+- [A running service changed a hard-linked backup](running-service-changed-backup.md)
 - [A service restart made a healthy launcher give up](service-restart-revived-crash-count.md)
 - [A service that received only small packets blocked a takeover](small-packets-blocked-a-takeover.md)
 - [A service with a slow disk admitted no learner](slow-service-disk-admitted-nobody.md)
@@ -560,21 +566,14 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### Other
 
-- [A frozen machine's rank joined its replacement](replaced-rank-joined-replacement.md)
-- [A frozen rank restarted a collective replay at every step](frozen-rank-restarted-replay.md)
-- [A lost mask, an infinite metric and a loop that ended early](small-wrong-results-of-the-replica.md)
-- [A process that `apply_update` forked read zero gradients](forked-update-read-zeros.md)
-- [A restart readmitted a group that had failed the audit](audit-verdict-lost-in-a-restart.md)
-- [An aggregator admitted a member of another run](aggregator-admitted-other-run.md)
-- [Fast guesses of a token, and a credential in cleartext](weak-tokens-and-cleartext.md)
-- [Gradients after a list's last batch were scaled wrongly, or dropped](common-gradients-of-a-list.md)
-- [Several addresses hid a shared machine](interfaces-hid-shared-machine.md)
-- [The audit ignored unweighted gradients, and the arrays of a whole list](audit-ignored-some-gradients.md)
 - [A URL became a local directory](urls-as-paths.md)
 - [A change next to `break` was dropped](change-at-break-dropped.md)
 - [A checksum that all groups acknowledged was replaced](confirmed-checksum-replaced.md)
+- [A cordon ignored the other groups of a machine](cordon-ignored-other-groups.md)
 - [A failure without a traceback gave exit code 0](failure-without-traceback.md)
 - [A fast learner lost its updates after a long copy](updates-lost-during-replay.md)
+- [A frozen machine's rank joined its replacement](replaced-rank-joined-replacement.md)
+- [A frozen rank restarted a collective replay at every step](frozen-rank-restarted-replay.md)
 - [A full disk deleted older restore points of other disks](eviction-deletes-older-points.md)
 - [A group that is lost just after a move stalls the job](group-lost-after-a-move-stalls-the-job.md)
 - [A group that received only small packets hid a stall](small-packets-hid-a-stall.md)
@@ -596,14 +595,17 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A live member missed `on_saved`](on-saved-skipped.md)
 - [A logger of the rate was refused as a scheduler](rate-logger-refused.md)
 - [A long range of bad batches](bad-ranges.md)
+- [A lost mask, an infinite metric and a loop that ended early](small-wrong-results-of-the-replica.md)
 - [A new job inherited a logged conflict](conflict-of-an-earlier-job.md)
 - [A partition removed and readmitted groups in a cycle](partition-removal-cycle.md)
 - [A power loss removed a new data directory](unsynced-parent-directories.md)
+- [A process that `apply_update` forked read zero gradients](forked-update-read-zeros.md)
 - [A range of 300 bad batches was never quarantined](bad-range-retried-forever.md)
 - [A rank missed a step after a reset connection](rank-missed-a-step.md)
 - [A rank with a frozen shard reported step 0 after its loop](frozen-rank-reported-step-zero.md)
 - [A removed group's older state restores no step (open)](removed-group-is-no-source.md)
 - [A replaced machine gives up if it starts an extended job early](replaced-machine-gives-up-on-extended-job.md)
+- [A restart readmitted a group that had failed the audit](audit-verdict-lost-in-a-restart.md)
 - [A restart trained beyond a `break` between two loops](restart-trained-beyond-a-break.md)
 - [A restart trained past a refused change](restart-skips-refused-change.md)
 - [A restarted program with several iterations fetched an update forever](missing-update-without-a-stall-reason.md)
@@ -621,6 +623,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A transfer had no logged end, and the checker excused it](transfer-without-logged-end.md)
 - [A write of the loop was undone with only a warning](single-write-undone.md)
 - [An admitted rank installed an older snapshot](admitted-rank-installed-an-older-snapshot.md)
+- [An aggregator admitted a member of another run](aggregator-admitted-other-run.md)
 - [An epoch of one group saved a flipped bit](single-group-saves-flipped-bit.md)
 - [An error on one connection ended the service or its acceptor](connection-errors-end-listeners.md)
 - [An update that only an unreachable group held was adopted in every epoch](unreachable-update-readopted.md)
@@ -629,8 +632,10 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Any user of the machine could control a job without a token](other-local-users.md)
 - [Computations of 45 s restarted the job after every step](long-computations-restart-job.md)
 - [Failing simulator seeds](failing-simulator-seeds.md)
+- [Fast guesses of a token, and a credential in cleartext](weak-tokens-and-cleartext.md)
 - [Faults of a process's environment](environment-faults.md)
 - [Goodput counted the steps that a rollback abandoned](goodput-counts-abandoned-steps.md)
+- [Gradients after a list's last batch were scaled wrongly, or dropped](common-gradients-of-a-list.md)
 - [Hung batches delayed one step by over 60 s](two-hangs-in-one-step.md)
 - [Infinite summands ended rank 0](infinite-summands-ended-leader.md)
 - [Learners waited for a step that a forced recovery had dropped](learner-waited-for-a-dropped-step.md)
@@ -638,9 +643,11 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Members behind a wrapper survived a kill of the launcher and its reapers](wrapped-members-survived-kill.md)
 - [Only some ranks got a warm-up after an abort](warm-up-on-some-ranks.md)
 - [Removed groups were released during a repair](release-during-a-repair.md)
+- [Several addresses hid a shared machine](interfaces-hid-shared-machine.md)
 - [Short iterations extended the reconfiguration hold](short-iterations-extended-the-hold.md)
 - [Six failed seeds: one stall at step 0, and five wrong checks](six-seeds-one-stall-at-step-zero.md)
 - [Tests that failed now and then](intermittent-tests.md)
+- [The audit ignored unweighted gradients, and the arrays of a whole list](audit-ignored-some-gradients.md)
 - [The checker failed two correct jobs in one directory](checker-fails-two-jobs.md)
 - [The checker rejected a job that was given a store](checker-rejected-added-store.md)
 - [The count of early gradient parts depended on scheduling](early-part-count-race.md)
