@@ -47,3 +47,23 @@ def test_checkpoint_before_two_epochs_has_its_batch_position():
     info = job.create_export_info(job.checkpoint)
     assert 0 < info.step < epoch.schedule.first_step - 1
     assert info.batch_position == BatchPosition(5 * info.step)
+
+
+def test_export_does_not_count_skipped_batches_as_consumed():
+    runner = ScenarioRunner(0)
+    runner.run_script(
+        """
+        job group_count=3 min_replicas=3 checkpoint_interval=8 retained_checkpoints=8
+        start A,0,1,2
+        save-steps A 0,1,2 10
+        roll-back A 0 5:1005
+        wait-result 'is complete'
+        save-steps A 0,1,2 20
+        """
+    )
+    disk = runner.job.disks[0][0]
+    epoch, commit = disk.membership.epoch, disk.progress.commit
+    job = StoppedJob(epoch, epoch.schedule, commit.value, commit.checkpoint, {})
+    info = job.create_export_info(job.checkpoint)
+    assert info.batch_count == 3 * info.step > 5
+    assert info.batch_position == BatchPosition(3 * info.step + 1000, (), ((5, 1005),))

@@ -1,10 +1,14 @@
 """What rollbacks have skipped, and what the operator has requeued, stays in effect."""
 
 import pytest
+from msgspec.structs import replace
 
+from epochfence.launcher.policy import MAX_START_FAILURES_OF_ALL
 from epochfence.protocol.planning import plan_schedule
 from epochfence.protocol.records import FailedBatch, Schedule
 from epochfence.protocol.schedule import (
+    count_batches_before,
+    create_batch_position,
     create_fork_schedule,
     create_initial_schedule,
     find_batch_position,
@@ -41,10 +45,33 @@ def test_chain_of_jobs_issues_no_skipped_batch():
         schedule = plan_schedule(initial, 1, [0], lookahead=2)
         issued.append(get_batch_index(schedule, 1, 0))
         text = str(find_batch_position(schedule, 2))
-    assert (issued, text) == ([1, 5, 6, 10, 11], "12")
+    assert (issued, text) == ([1, 5, 6, 10, 11], "12/3-4,7-9")
 
 
-@pytest.mark.parametrize("text", ["5/", "5/4-6", "5/9-7", "5/a", "5/6/7"])
+@pytest.mark.parametrize(
+    ("text", "consumed_count"), [("0/0-4", 0), ("5/5-6", 5), ("5:1/2-3", 3), ("12/3-4,7-9,20", 7)]
+)
+def test_skipped_batches_do_not_count_as_consumed(text, consumed_count):
+    position = parse_batch_position(text)
+    assert position.consumed_count == consumed_count
+    assert count_batches_before(create_initial_schedule(position), 1) == consumed_count
+    fields = consumed_count, position.pending_batch_indexes, position.skipped_batches
+    assert create_batch_position(*fields) == position
+
+
+def test_new_batch_replaces_pending_batches_that_keep_failing():
+    initial = create_initial_schedule(parse_batch_position("200:24,49,74,99"))
+    schedule, failures = plan_schedule(initial, 1, [0], lookahead=2), ()
+    for _ in range(MAX_START_FAILURES_OF_ALL - 1):
+        failures += (FailedBatch(get_batch_index(schedule, 1, 0), (0,), 1, "exited"),)
+        blamed = replace(schedule, suspects=failures)
+        schedule = plan_schedule(
+            blamed, 1, [0], lookahead=2, rejected=[0], is_first_row_fixed=False
+        )
+    assert get_batch_index(schedule, 1, 0) >= 204
+
+
+@pytest.mark.parametrize("text", ["5/", "5/4-6", "5/9-7", "5/a", "5/6/7", "5:1/1-2"])
 def test_invalid_skipped_range_is_refused(text):
     with pytest.raises(ValueError, match=r"expected|FIRST-LAST"):
         parse_batch_position(text)

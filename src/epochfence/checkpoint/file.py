@@ -38,11 +38,11 @@ from epochfence.storage.export_file import METADATA_KEY, HeaderEntry, get_rank_p
 from epochfence.system.paths import parse_local_path
 
 FORMAT_VERSION = "2"
-SKIPPING_FORMAT_VERSION = "4"
-"""Format 2 or 3 with `skipped_batches`, which their readers would ignore."""
+SKIPPING_FORMAT_VERSION = "6"
+"""Format 2 or 5 with all `skipped_batches`. Formats 4 and 5 list only those above the position."""
 WEIGHTS_FORMAT_VERSION = "5"
 """Holds only the weights. In formats 3 and 4, `weights_checksum` is one hash of them in C order."""
-READABLE_VERSIONS = ("1", FORMAT_VERSION, "3", SKIPPING_FORMAT_VERSION, WEIGHTS_FORMAT_VERSION)
+READABLE_VERSIONS = ("1", FORMAT_VERSION, "3", "4", WEIGHTS_FORMAT_VERSION, SKIPPING_FORMAT_VERSION)
 """Version 1 has no header checksum."""
 _CHECKSUM_PLACEHOLDER = b"0" * 32
 """The value of `header_checksum` while the header is hashed."""
@@ -128,14 +128,14 @@ def _encode_header(
         "quarantined_batch_indexes": msgspec.json.encode(info.quarantined_batch_indexes).decode(),
         "inputs": msgspec.json.encode(info.inputs, order="sorted").decode(),
     }
-    if info.skipped_batches:
-        metadata["epochfence_format"] = SKIPPING_FORMAT_VERSION
-        metadata["skipped_batches"] = msgspec.json.encode(info.skipped_batches).decode()
     if info.is_weights_only:
         metadata["epochfence_format"] = WEIGHTS_FORMAT_VERSION
         metadata["weights_checksum"] = weights_checksum
         metadata["weights_chunks"] = msgspec.json.encode(_get_weights_chunks(tensors)).decode()
         tensors, _ = locate_weights(tensors)
+    if info.skipped_batches:
+        metadata["epochfence_format"] = SKIPPING_FORMAT_VERSION
+        metadata["skipped_batches"] = msgspec.json.encode(info.skipped_batches).decode()
     metadata["tensors"] = msgspec.json.encode(tensors).decode()
     header: dict[str, object] = {METADATA_KEY: metadata}
     offset = 0
@@ -309,7 +309,7 @@ def _read_rank_file(path: Path, rank: int) -> tuple[dict[str, Array], ExportInfo
             files.read_at(descriptor, offset, [array.reshape(-1).view(np.uint8).data])
             if array is not view:
                 view[...] = array
-    if metadata["epochfence_format"] == WEIGHTS_FORMAT_VERSION:
+    if "weights_chunks" in metadata:
         chunks = msgspec.json.decode(metadata["weights_chunks"], type=tuple[int, int])
         checksum = compute_weights_checksum([buffer.data], *chunks)
         expected = metadata["weights_checksum"]

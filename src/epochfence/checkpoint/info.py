@@ -6,7 +6,7 @@ import msgspec
 
 from epochfence.errors import ConfigurationError
 from epochfence.protocol.records import Record
-from epochfence.protocol.schedule import BatchPosition, BatchRanges
+from epochfence.protocol.schedule import BatchPosition, BatchRanges, create_batch_position
 
 logger = logging.getLogger(__name__)
 
@@ -25,7 +25,7 @@ class ExportInfo(Record, frozen=True):
     """A job that continues from `batch_position` tries them again."""
     is_weights_only: bool = False
     skipped_batches: BatchRanges = ()
-    """What rollbacks have left out above the highest consumed batch."""
+    """What rollbacks have left out."""
     has_header_checksum: bool = True
     """Format 1 has none, so a flipped bit in its metadata cannot be detected."""
 
@@ -43,7 +43,7 @@ class ExportInfo(Record, frozen=True):
                 "checkpoint; resume that job and export while it runs"
             )
         pending = self.pending_batch_indexes or ()
-        position = BatchPosition(self.batch_count, pending, self.skipped_batches)
+        position = create_batch_position(self.batch_count, pending, self.skipped_batches)
         if self.pending_batch_indexes is None:
             logger.warning(
                 "%s does not record its pending batches; if it was taken shortly after an epoch "

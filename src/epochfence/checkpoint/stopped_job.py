@@ -88,7 +88,7 @@ class StoppedJob:
             self.epoch.job.full_id,
             snapshot.step,
             snapshot.checksums,
-            position.batch_count if position else None,
+            position.consumed_count if position else None,
             position.pending_batch_indexes if position else None,
             self.epoch.job.inputs,
             list_quarantined_batches(self.schedule),

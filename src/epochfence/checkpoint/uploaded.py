@@ -32,7 +32,7 @@ def describe_upload(upload: Upload, *, is_weights_only: bool) -> ExportInfo:
         upload.epoch.job.full_id,
         upload.step,
         upload.snapshot.checksums,
-        position.batch_count,
+        position.consumed_count,
         position.pending_batch_indexes,
         upload.epoch.job.inputs,
         list_quarantined_batches(upload.schedule),

@@ -67,7 +67,7 @@ class MemberInputs:
             if (
                 position
                 and position.batch_count
-                and position.batch_count == export.info.batch_count
+                and position.consumed_count == export.info.batch_count
             ):
                 self._continued_export = export.info
 

@@ -112,19 +112,23 @@ def find_replacement_distance(
     """Return how many new batches the replacements in `step` pass over, or None to use the pool.
 
     Bad batches are often adjacent. The distance doubles while those above all consumed ones fail.
+    Pending batches may all be bad too, such as those that the job of an export has quarantined.
     """
     failed = [batch for batch in failures if batch.step == step]
     if hang_count := sum(batch.fault == "hung" for batch in failed):
         return min(BATCH_DISTANCE_PER_HANG * hang_count, MAX_BATCH_DISTANCE)
+    if len(failed) <= len(previous.contributors):
+        return None
     indexes = {batch.batch_index for batch in failed}
     adjacent_count = sum(index - 1 in indexes or index + 1 in indexes for index in indexes)
-    if adjacent_count < MIN_ADJACENT_COUNT or len(failed) <= len(previous.contributors):
-        return None
     position = find_batch_position(previous, step)
     end_index = position.batch_count + len(position.pending_batch_indexes)
+    has_new_batch_failed = max(indexes) >= end_index
+    if has_new_batch_failed and adjacent_count < MIN_ADJACENT_COUNT:
+        return None
     if (distance := get_remaining_pool(previous, step + 1)[1] - end_index) > MAX_PENDING_COUNT:
         return None
-    return distance if any(batch.batch_index >= end_index for batch in failed) else 0
+    return distance if has_new_batch_failed else 0
 
 
 def _has_hung(suspects: Collection[FailedBatch], step: int) -> bool:

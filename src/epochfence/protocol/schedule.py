@@ -26,19 +26,37 @@ BatchRanges = tuple[tuple[int, int], ...]
 
 
 class BatchPosition(Record, frozen=True):
-    """A set of consumed batches: the first `batch_count` indexes that are not pending."""
+    """The first `batch_count` indexes that are not pending, each consumed or skipped."""
 
     batch_count: int = 0
     pending_batch_indexes: tuple[int, ...] = ()
     """The unconsumed batches below the highest consumed one, in ascending order."""
     skipped_batches: BatchRanges = ()
-    """What rollbacks have left out above the highest consumed batch."""
+    """What rollbacks have left out."""
+
+    @property
+    def consumed_count(self) -> int:
+        end_index = self.batch_count + len(self.pending_batch_indexes)
+        return self.batch_count - _count_skipped_batches(self.skipped_batches, end_index)
 
     def __str__(self) -> str:
         pending = ",".join(map(str, self.pending_batch_indexes))
         skipped = ",".join(f"{start}-{stop - 1}" for start, stop in self.skipped_batches)
         text = f"{self.batch_count}:{pending}" if pending else str(self.batch_count)
         return f"{text}/{skipped}" if skipped else text
+
+
+def _count_skipped_batches(ranges: BatchRanges, end_index: int) -> int:
+    return sum(stop - start for start, stop in ranges if stop <= end_index)
+
+
+def create_batch_position(
+    consumed_count: int, pending: tuple[int, ...], skipped: BatchRanges
+) -> BatchPosition:
+    """Return the position whose `consumed_count` is the given one."""
+    last_offset = consumed_count + len(pending) - 1
+    end_index = advance_index(Schedule(skipped=skipped), 0, last_offset) + 1
+    return BatchPosition(end_index - len(pending), pending, skipped)
 
 
 def parse_batch_range(text: str) -> tuple[int, int]:
@@ -64,8 +82,9 @@ def parse_batch_position(text: str) -> BatchPosition:
     if any(first >= second for first, second in pairwise([*pending, end_index - 1])):
         raise ValueError(f"expected ascending pending batch indexes below {end_index - 1}")
     skipped = merge_ranges(map(parse_batch_range, skipped_text.split(",") if slash else ()))
-    if skipped and skipped[0][0] < end_index:
-        raise ValueError(f"expected skipped batch indexes of at least {end_index}")
+    for index in (*pending, end_index - 1):
+        if any(start <= index < stop for start, stop in skipped):
+            raise ValueError(f"expected no skipped range with the pending or last batch {index}")
     return BatchPosition(batch_count, tuple(pending), skipped)
 
 
@@ -232,8 +251,7 @@ def count_batches_before(schedule: Schedule, step: int) -> int:
     unused_steps = range(max(step, schedule.first_step), end_step)
     unused_count = sum(count_batches(schedule, each) for each in unused_steps)
     returned, end_index = get_remaining_pool(schedule, step)
-    skipped_count = sum(stop - start for start, stop in schedule.skipped if stop <= end_index)
-    issued_count = end_index - len(returned) - skipped_count
+    issued_count = end_index - len(returned) - _count_skipped_batches(schedule.skipped, end_index)
     return issued_count - unused_count - len(schedule.quarantined)
 
 
@@ -246,10 +264,7 @@ def find_suspect(schedule: Schedule, batch_index: int | None) -> FailedBatch | N
 
 
 def find_batch_position(schedule: Schedule, step: int) -> BatchPosition:
-    """Return the position before `step` >= `first_step`.
-
-    Skipped batches below the highest consumed one count as consumed.
-    """
+    """Return the position before `step` >= `first_step`."""
     returned, end_index = get_remaining_pool(schedule, step)
     unused_rows = list_explicit_rows(schedule, step)
     unused = sorted(
@@ -262,8 +277,7 @@ def find_batch_position(schedule: Schedule, step: int) -> BatchPosition:
     skipped_starts = {stop: start for start, stop in schedule.skipped}
     while end_index in skipped_starts or (unused and unused[-1] == end_index - 1):
         end_index = skipped_starts[end_index] if end_index in skipped_starts else unused.pop()
-    skipped = merge_ranges((max(start, end_index), stop) for start, stop in schedule.skipped)
-    return BatchPosition(end_index - len(unused), tuple(unused), skipped)
+    return BatchPosition(end_index - len(unused), tuple(unused), schedule.skipped)
 
 
 def find_checkpoint_position(schedule: Schedule, saved_step: int) -> BatchPosition | None:

@@ -329,7 +329,7 @@ def renew_leases(state: JobState) -> None:
                 state.job.job_id,
                 state.epoch_number,
                 state.commit.value.snapshot,
-                position.batch_count,
+                position.consumed_count,
                 sources={},
                 quarantined_batch_indexes=list_quarantined_batches(schedule),
                 pending_batch_indexes=position.pending_batch_indexes,
