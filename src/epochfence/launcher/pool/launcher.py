@@ -104,7 +104,6 @@ class PoolLauncher(Launcher):
         return self._previous_crash_count + sum(group.crash_count for group in self._groups)
 
     def _create_report(self) -> MachineReport:
-        first = next(iter(self._groups), None)
         crashed = max(self._groups, key=lambda group: group.crashed_at, default=None)
         self._has_trained |= "training" in self._watcher.get_all_states()
         return MachineReport(
@@ -114,7 +113,7 @@ class PoolLauncher(Launcher):
             self._host,
             socket.gethostname(),
             self._settings.failure_domain,
-            first.launcher_id if first and first.is_running else None,
+            next((group.launcher_id for group in self._groups if group.is_running), None),
             self._has_trained,
             self._count_crashes(),
             crashed.crash_cause if crashed else "",
