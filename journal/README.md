@@ -447,6 +447,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [DiLoCo discarded changes of the local model](diloco-discarded-local-changes.md)
 - [DiLoCo lost its local state in aborts, in resumes and at its end](diloco-lost-local-state.md)
 - [DiLoCo refused a second stage with a new outer optimizer](diloco-stage-was-refused.md)
+- [A wrapper without `Optimizer.__init__` crashed the Replica's constructor](lookahead-crashed-replica.md)
+- [An optimizer with growing state cannot be passed to a second stage (open)](growing-optimizer-state-refuses-stage.md)
 - [Each epoch's loader kept its workers](loader-workers-leaked.md)
 - [Each loop read a stream again from the start of its pass](stream-reread-per-loop.md)
 - [Each stream item retained a copy of its corpus](stream-items-retained-corpus.md)

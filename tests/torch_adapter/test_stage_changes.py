@@ -9,6 +9,7 @@ import torch
 from torch import nn
 from torch.optim.lr_scheduler import ExponentialLR, LambdaLR
 from torch_adapter.test_replica import cluster as cluster
+from torch_adapter.test_state_dict_optimizers import GrowingState
 
 import epochfence
 from epochfence import ConfigurationError
@@ -211,3 +212,49 @@ def test_repeated_stage_may_end_on_the_state_of_a_later_one(monkeypatch):
         state["head"] = np.zeros(1)
         train_arrays(state, "second", final_step, "head")
     assert (state["body"], state["head"]) == (2, 4)
+
+
+def run_linear_pass(model):
+    model(torch.ones(3)).square().sum().backward()
+
+
+def train_linear_stage(objects, stage, final_step):
+    with Replica(*objects, stage=stage) as replica:
+        for _ in replica.iter_steps(final_step):
+            run_linear_pass(objects[0])
+            replica.submit_gradients()
+
+
+def assert_stages_equal_plain_loop(create_optimizer, *, is_recreated):
+    def create_objects():
+        torch.manual_seed(0)
+        return (model := nn.Linear(3, 2)), create_optimizer(model.parameters())
+
+    train_linear_stage(objects := create_objects(), "first", 4)
+    train_linear_stage(objects := create_objects() if is_recreated else objects, "second", 8)
+    model, optimizer = create_objects()
+    for _ in range(8):
+        optimizer.zero_grad()
+        run_linear_pass(model)
+        optimizer.step()
+    torch.testing.assert_close(objects[0].state_dict(), model.state_dict())
+
+
+@pytest.mark.parametrize("is_recreated", [False, True])
+def test_wrapper_that_omits_the_base_constructor_trains(is_recreated):
+    library = pytest.importorskip("pytorch_optimizer")
+    assert_stages_equal_plain_loop(
+        lambda parameters: library.Lookahead(torch.optim.Adam(parameters, 0.1), k=3),
+        is_recreated=is_recreated,
+    )
+
+
+@pytest.mark.parametrize(
+    "is_recreated",
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="docs/known-issues.md")),
+    ],
+)
+def test_growing_optimizer_state_continues_in_a_later_stage(is_recreated):
+    assert_stages_equal_plain_loop(GrowingState, is_recreated=is_recreated)
