@@ -224,3 +224,11 @@ def test_epoch_that_a_copy_shares_needs_a_declaration(is_mutable):
         loader = replica.create_loader([0], sampler=sampler, num_workers=1, persistent_workers=True)
         sampler.set_epoch(1)
         assert (train_epoch(replica, loader, 1), inner.epoch) == ([0], 1)
+
+
+def test_second_dataset_is_refused_if_skipped_batches_misalign_its_pass(monkeypatch):
+    monkeypatch.setenv("EPOCHFENCE_BATCH_POSITION", "0/2-6")
+    with pytest.raises(ConfigurationError, match=r"at its batch 15, .* first_batch_index=5 "):
+        train_two_datasets(range(20))
+    samples = train_two_datasets(range(20), "loader_2.first_batch_index", first_batch_index=5)
+    assert samples == sorted(2 * [*range(20)])

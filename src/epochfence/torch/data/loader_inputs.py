@@ -5,6 +5,8 @@ from collections.abc import Callable
 
 from epochfence.checkpoint.info import ExportInfo
 from epochfence.errors import ConfigurationError, create_unsaved_change_error
+from epochfence.protocol.records import Schedule
+from epochfence.protocol.schedule import advance_index
 from epochfence.protocol.steps import Step
 from epochfence.torch.data.loader import BatchLoader
 from epochfence.torch.data.sampling import SampleOrder
@@ -20,6 +22,7 @@ class LoaderInputs:
         self._declared: set[SampleOrder] = set()
         self._iterated: BatchLoader | None = None
         self._step: Step | None = None
+        self._schedule = Schedule()
         self._first_step_index, self._is_first_step = 1, False
         self._datasets: dict[tuple[int, SampleOrder], object] = {}
         """The datasets that the current loop trains on, by their id and order."""
@@ -33,8 +36,10 @@ class LoaderInputs:
         self._datasets, self._next_datasets = self._next_datasets, {}
         self._first_step_index = first_step_index
 
-    def begin_step(self, step: Step, *, is_discarded: bool, is_batch_fixed: bool) -> None:
-        self._step = step
+    def begin_step(
+        self, step: Step, schedule: Schedule | None, *, is_discarded: bool, is_batch_fixed: bool
+    ) -> None:
+        self._step, self._schedule = step, schedule or Schedule()
         # After a group's absence from an elastic global batch, no loop ends with a pass.
         is_regular = (
             is_batch_fixed or step.consumed_batch_count == (step.index - 1) * step.batch_count
@@ -60,7 +65,7 @@ class LoaderInputs:
             return
         previous = self._previous_datasets if self._is_first_step else {}
         if previous and not any(_is_same_data(loader, *key) for key in previous):
-            _check_pass_start(loader, self._step)
+            _check_pass_start(loader, self._step, self._schedule)
         self._datasets[id(loader.dataset), loader.order] = loader.dataset
         if self._iterated is None:
             # In the order of creation, since the order of use depends on the step of the join.
@@ -83,17 +88,17 @@ def _is_same_data(loader: BatchLoader, dataset_id: int, order: SampleOrder) -> b
     return is_same_stream or id(loader.dataset) == dataset_id
 
 
-def _check_pass_start(loader: BatchLoader, step: Step) -> None:
+def _check_pass_start(loader: BatchLoader, step: Step, schedule: Schedule) -> None:
     """Raise if the first `step` on another dataset would omit the start of a pass."""
-    order, consumed_count = loader.order, step.consumed_batch_count
-    batch_index, alignment = order.first_batch_index + consumed_count, ""
+    order, start_index = loader.order, advance_index(schedule, 0, step.consumed_batch_count)
+    batch_index, alignment = order.first_batch_index + start_index, ""
     if loader.source is None:
         batch_size = order.batch_size * (order.micro_batch_count or 1) * order.data_parallel_size
         period = order.sample_count // math.gcd(order.sample_count, batch_size)
         if batch_index % period == 0:
             return
         alignment = (
-            f"pass first_batch_index={-consumed_count % period} and list that loader's input in "
+            f"pass first_batch_index={-start_index % period} and list that loader's input in "
             "override_inputs, such as 'loader_2.first_batch_index', or "
         )
     if not loader.allows_partial_pass:
