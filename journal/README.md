@@ -430,11 +430,14 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A stream's resume that goes wrong after its first items](stream-resume-goes-wrong-late.md)
 - [A weight hid an outlier in an unweighted tensor](weight-hides-outlier.md)
 - [A wrapper of two optimizers ignored its schedule](combined-optimizer-ignored-schedule.md)
+- [A wrapper without `Optimizer.__init__` crashed the Replica's constructor](lookahead-crashed-replica.md)
 - [All groups waited while a joiner read its stream](joiner-read-stream-in-epoch.md)
+- [An optimizer with growing state cannot be passed to a second stage (open)](growing-optimizer-state-refuses-stage.md)
 - [An override was lost if other groups replaced its aborted step](override-lost-with-aborted-step.md)
 - [An undeclared scheduler restarted with its process](undeclared-scheduler.md)
 - [An undone step left a Lightning module in eval mode](undone-step-interrupted-hooks.md)
 - [An upgrade reshuffled a stream's current pass](upgrade-reshuffled-later-pass.md)
+- [An upgraded job of 0.2.0 differed in one bias](upgrade-differed-in-a-bias.md)
 - [Another `micro_batch_count` repeated or skipped samples](micro-batch-count-change.md)
 - [Another order of modules lost optimizer state and blocked replays](parameter-order.md)
 - [Assigning `data` detached a tensor from the saved state](tensor-data-assignment.md)
@@ -447,8 +450,6 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [DiLoCo discarded changes of the local model](diloco-discarded-local-changes.md)
 - [DiLoCo lost its local state in aborts, in resumes and at its end](diloco-lost-local-state.md)
 - [DiLoCo refused a second stage with a new outer optimizer](diloco-stage-was-refused.md)
-- [A wrapper without `Optimizer.__init__` crashed the Replica's constructor](lookahead-crashed-replica.md)
-- [An optimizer with growing state cannot be passed to a second stage (open)](growing-optimizer-state-refuses-stage.md)
 - [Each epoch's loader kept its workers](loader-workers-leaked.md)
 - [Each loop read a stream again from the start of its pass](stream-reread-per-loop.md)
 - [Each stream item retained a copy of its corpus](stream-items-retained-corpus.md)

@@ -13,3 +13,6 @@
 **Test.** `tests/member/test_rollback_across_loops.py`.
 
 **Open.** A reopened Replica with the same stage name starts with an empty history. That file has an expected failure for it.
+A prototype kept the history per data directory and stage, and gave the right weight for a program with one Replica per dataset.
+It failed `test_rollback_between_two_replicas_of_a_process_is_announced`: the restarted programs close their first Replica again, which ends another run,
+and a group that was between the two Replicas never joined the next one. A fix must also restart that group, or assign it to the later run.
