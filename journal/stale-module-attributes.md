@@ -22,3 +22,7 @@
 | With a fixed global batch, a crash on batch 0 killed every warm-up before any batch was blamed. The job restarted forever. | In step 1, the check computes the batch with which the step itself would begin. |
 | A spare was checked at its promotion, which delayed it, and made an Accelerate script leave its loop in a warm-up. | Only a contributor of step 1 runs this check. |
 | A framework began epoch 0 three times, and an Accelerate script ran its code after the epoch without a step. | The framework restarts step 1, as for an audit. |
+
+**Port.** `review/deterministic-mode-disables-trials` requires its first run to succeed, which is now refused in step 4. The port accepts a refusal that names `model.mask` there, and a `ConfigurationError` at the resume.
+
+**False refusals that the existing tests found.** `save_pretrained` assigns metadata in the configuration of the writing group only, so those keys are ignored. A step of weight zero counted as missed.

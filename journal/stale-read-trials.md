@@ -23,3 +23,11 @@ The record replaces layer indexes, and then module names, by `*` until it fits, 
 **Frameworks.** No trial repeats an epilogue. Its stale reads are therefore allowed, and void its assignments, so that `count += 1; scale = 1 / count` is still found. A list of outputs needs no trial.
 
 **Measurements.** The check takes 0.9 ms per step for 423 modules on a loaded core (0.6.0: 0.3 ms), the same with 32 changing attributes (1.1 ms), 8 ms with 423, and 1.2 ms with a buffer of 64 MiB (the prototype: 5.6 ms).
+
+The testers' corpus ran through `StepTrials` with two warm-ups per process, for 12 steps and with four restarts. Its three Lightning programs are covered by tests instead.
+
+| Programs | Result |
+|---|---|
+| 73 correct ones | None is refused without a fault, and 8 need trials. One guarded assignment is refused at the restart directly after its first change. BigBird's step 1 differs from the plain loop's, apparently since its first call draws random numbers, which a warm-up now does. |
+| 123 held-out models | None is refused, and 2 need trials. |
+| 21 that depend on their history | 20 are refused without a fault, and a change in step 1 at the first restart. Only the counter with a threshold saves wrong steps, after a restart before that threshold. |
