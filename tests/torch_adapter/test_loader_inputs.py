@@ -142,5 +142,5 @@ def test_absence_of_a_group_causes_no_refusal_of_the_next_dataset(consumed_count
         for index, count, length in ((1, 0, 30), (11, consumed_count, 40)):
             inputs.begin_loop(index)
             step = Step(index, count, False, 3, count, (count,), 3)
-            inputs.begin_step(step, is_discarded=False, is_batch_fixed=False)
+            inputs.begin_step(step, None, is_discarded=False, is_batch_fixed=False)
             inputs.record_load(create_loader(range(length)), count)
