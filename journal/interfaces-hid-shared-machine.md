@@ -15,3 +15,5 @@ The choice of the code, the stripe order and the check for chunks on one machine
 **Cost.** About 40 bytes per rank in each Report. Jobs with several containers per node now write three copies, as documented.
 
 **Test.** `tests/scenarios/test_shared_machines.py`; three cases failed without the fix. The reproduction resumes.
+
+**A regression.** The model tester `tester-drains` found that no member started with `/proc` mounted `subset=pid`. Such a member now reports no id, and its address stands for its machine.

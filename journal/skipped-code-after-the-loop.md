@@ -24,3 +24,7 @@ A launcher now expects a group that only waits for a remote rank for 60 s, and o
 - A restart trains beyond a decision that only a lost variable held. The service sees the same calls as from a program that crashed in an evaluation between two `iter_steps` calls, so a refusal would end each such correct job.
 - A repeated command resumes a stage that `request_stop` had ended. A stop at a time limit looks the same, and must resume. Telling them apart needs a new declaration.
 - The machine of Accelerate's main process is lost after the last step. Its launcher is lost too, so only the scheduler sees the failure. If that launcher survives, it exits with 8.
+
+**A regression.** The model tester `tester-drains` found that the longer wait also applied between stages, so one hanging start stopped all training for ten minutes.
+Nothing shows whether a stage is the last one, so a named stage waits `--close-timeout`, as in 0.6.0. A group that misses a program's last named stage still makes `run` exit with 8.
+Test: `test_only_a_program_without_stages_waits_long_for_a_restart`.

@@ -157,3 +157,15 @@ def test_shutdown_seals_the_last_step_beside_connected_groups(drained_groups):
     runner.job.operator.restart_processes(GROUPS)
     runner.run_script("save-steps A 0,1,2")
     assert not store.index.is_sealed
+
+
+@parametrize_trigger("is_triggered", False, True, "the next recovery needs the witness")
+def test_restart_after_a_shutdown_in_an_outage_resumes(is_triggered):
+    runner, store = start_job()
+    store.is_down = True
+    if is_triggered:
+        runner.job.services[0].machine.start_shutdown()
+    runner.run_script("sleep 70\nkill A\nstart A")
+    saved_step = runner.job.invariants.saved_step
+    runner.run_script("sleep 60")
+    check_promise(runner.job.invariants.saved_step > saved_step + 1)

@@ -35,8 +35,9 @@ def start_epoch(describe_member):
         lambda group, machine: (f"kernel-{machine}", f"net-{group}", f"host-{group}"),
         lambda group, machine: ("kernel", f"net-{machine}", f"host-{group}"),
         lambda group, machine: ("kernel", "net", f"host-{machine}"),
+        lambda group, machine: (*["" if machine else "kernel"] * 2, f"host-{machine}"),
     ],
-    ids=["interfaces", "containers", "namespaces", "cloned-kernels"],
+    ids=["interfaces", "containers", "namespaces", "cloned-kernels", "hidden-ids"],
 )
 def test_groups_that_share_machines_keep_copies_on_several_machines(describe_member):
     epoch = start_epoch(describe_member)
@@ -48,6 +49,14 @@ def test_groups_that_share_machines_keep_copies_on_several_machines(describe_mem
 def test_groups_on_separate_machines_use_the_erasure_code():
     epoch = start_epoch(lambda group, _: (f"kernel-{group}", f"net-{group}", f"host-{group}"))
     assert epoch.data_count > 1
+
+
+def test_hidden_kernel_id_is_empty(monkeypatch):
+    def read_text(path):
+        raise FileNotFoundError(path)
+
+    monkeypatch.setattr("pathlib.Path.read_text", read_text)
+    assert read_machine_id.__wrapped__() == ("", "")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace needs root")

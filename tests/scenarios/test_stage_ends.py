@@ -97,3 +97,17 @@ def test_release_of_a_group_omits_the_next_replica_of_a_rank_that_has_left_by_it
     leader.handle_rank_lost(1, "its connection closed", 0.0)
     join_rank(leader, 1, process_id=2, closed_replica_count=1)
     assert list_released_ranks(leader) == [0] and leader.released_process_ids == ()
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+def test_only_a_program_without_stages_waits_long_for_a_restart(monkeypatch, is_named):
+    """The next stage's steps would otherwise wait ten minutes for a group whose start hangs."""
+    runner = ProgramRunner(0, monkeypatch)
+    runner.run_script("job group_count=3 min_replicas=2 final_step=20")
+    runner.run_script("name-stages 0,1,2 first" if is_named else "")
+    runner.run_script("start A,0,1,2\nwait A saved_step=10\nkill 2")
+    runner.job.services[0].machine.state.readers.expect_groups({2: 0})
+    runner.run_script("wait A saved_step=20\nsleep 50")
+    assert len(list(runner.job.iter_members())) == 2
+    runner.run_script("sleep 20")
+    assert len(list(runner.job.iter_members())) == (0 if is_named else 2)

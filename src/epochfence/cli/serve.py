@@ -158,7 +158,11 @@ async def _serve_until_signal(
         serving = asyncio.create_task(server.serve_forever())
         stack.enter_context(
             cancel_on_signal(
-                serving, server.get_status, server.start_shutdown, is_supervised=is_supervised
+                serving,
+                server.get_status,
+                server.fetch_peer_infos,
+                server.start_shutdown,
+                is_supervised=is_supervised,
             )
         )
         print("\n".join(lines), flush=True)

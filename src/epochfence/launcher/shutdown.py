@@ -3,10 +3,11 @@
 import asyncio
 import signal
 import time
-from collections.abc import Callable, Iterator, Set
+from collections.abc import Awaitable, Callable, Iterator, Set
 from contextlib import contextmanager
 
 from epochfence.launcher.policy import CONNECTED_STATES
+from epochfence.protocol.discovery import ServiceInfo
 from epochfence.protocol.records import LAST_CHECKPOINT_TIMEOUT_SECONDS
 from epochfence.protocol.status import GroupState, LastStepStatus, Status
 
@@ -22,6 +23,8 @@ SIGNAL_SPREAD_SECONDS = 2.0
 MAX_DRAIN_SECONDS = 60.0
 LAST_STEP_TIMEOUT_SECONDS = 10.0
 """A service that does not know the last step for this long is unlikely to recover."""
+TAKEOVER_TIMEOUT_SECONDS = 10.0
+"""A signalled standby whose service has just gone waits this long to take its groups over."""
 POLL_SECONDS = 0.02
 
 
@@ -68,6 +71,7 @@ def is_storing_last_step(last_step: LastStepStatus | None, *, is_uploading: bool
 def cancel_on_signal(
     serving: asyncio.Task[None],
     get_status: Callable[[], Status],
+    fetch_peer_infos: Callable[[], Awaitable[list[ServiceInfo]]],
     start_shutdown: Callable[[], None],
     *,
     is_supervised: bool,
@@ -84,14 +88,26 @@ def cancel_on_signal(
         is_uploading = status.upload is not None and status.upload.is_final
         return is_storing_last_step(status.last_step, is_uploading=is_uploading)
 
+    async def wait_for_takeover() -> None:
+        """The previous service has left the last upload to this standby."""
+        deadline = time.monotonic() + TAKEOVER_TIMEOUT_SECONDS
+        while get_status().stall_kind in ("standby", "recovering") and signals.empty():
+            if time.monotonic() > deadline:
+                return
+            await asyncio.sleep(POLL_SECONDS)
+
     async def cancel_after_drains() -> None:
         await signals.get()
         if is_supervised:
             return
+        status = get_status()
+        is_standby = status.upload is not None and status.job_id and status.stall_kind == "standby"
+        if is_standby and not any(info.is_active for info in await fetch_peer_infos()):
+            await wait_for_takeover()
         await wait_for_drains(get_states, lambda: not signals.empty(), is_storing)
         status = get_status()
-        has_successor = status.standbys and status.stall_kind is None
-        if status.upload and get_states() & CONNECTED_STATES and not has_successor:
+        is_needed = status.upload and get_states() & CONNECTED_STATES
+        if is_needed and not (status.stall_kind is None and await fetch_peer_infos()):
             start_shutdown()
             await wait_for_last_step(lambda: get_status().last_step, lambda: not signals.empty())
         serving.cancel()

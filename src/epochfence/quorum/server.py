@@ -21,9 +21,9 @@ from epochfence.aggregator.uplink import ChildLink, Tunnel, Uplink, queue_broadc
 from epochfence.errors import EpochfenceError, ProtocolError, RefusedError
 from epochfence.monitoring.history import HistoryWriter
 from epochfence.protocol.columns import MessageColumns
-from epochfence.protocol.discovery import MoveSession
+from epochfence.protocol.discovery import GetServiceInfo, MoveSession, ServiceInfo
 from epochfence.protocol.incidents import GetIncidents
-from epochfence.protocol.records import NO_STEP, Address
+from epochfence.protocol.records import NO_STEP, Address, parse_address
 from epochfence.protocol.script_positions import ReportScriptPosition
 from epochfence.protocol.service_messages import (
     Drain,
@@ -484,6 +484,13 @@ class QuorumServer:
             self._incidents.start_copy(query.address, self._token)
         self._machine.handle_peer_answer(query.address, info, time.monotonic())
         self._execute_effects()
+
+    async def fetch_peer_infos(self) -> list[ServiceInfo]:
+        """Return the answers of the other services. The status may list one that has exited."""
+        addresses = map(parse_address, self._machine.get_status().standbys)
+        queries = (fetch_service_info(each, self._token, GetServiceInfo()) for each in addresses)
+        answers = await asyncio.gather(*queries, return_exceptions=True)
+        return [answer for answer in answers if isinstance(answer, ServiceInfo)]
 
     def start_shutdown(self) -> None:
         """Call this on the server's event loop. `Status.last_step` then shows the result."""

@@ -9,6 +9,12 @@ from epochfence.protocol.records import order_holders
 from epochfence.quorum.state import Group, JobState
 
 
+def _list_machine_names(group: Group, level: int) -> list[str]:
+    """The address stands for the machine of a rank that cannot read its id."""
+    ranks = zip(group.session.machine_ids, group.session.addresses, strict=False)
+    return [machine_id[level] or address.host for machine_id, address in ranks]
+
+
 def list_machines(groups: list[Group]) -> dict[int, list[str]]:
     """Return each group's machines by rank.
 
@@ -17,7 +23,7 @@ def list_machines(groups: list[Group]) -> dict[int, list[str]]:
     namespaces therefore tell machines apart, or else the addresses.
     """
     for level in range(2):
-        names = {g.id: [each[level] for each in g.session.machine_ids] for g in groups}
+        names = {group.id: _list_machine_names(group, level) for group in groups}
         if len(set().union(*names.values())) > 1:
             return names
     return {group.id: [address.host for address in group.session.addresses] for group in groups}

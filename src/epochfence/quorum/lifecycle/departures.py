@@ -25,6 +25,7 @@ RESTART_TIMEOUT_FACTOR = 10
 """A close waits this many times `close_timeout` for a group that its launcher is running.
 
 A start and a heal may take minutes, and that group's code after the loop needs the last step.
+A named stage may have a successor, whose steps must not wait so long for a failed group.
 """
 
 
@@ -335,7 +336,8 @@ def advance_departures(state: JobState) -> None:
         # Replicas of earlier stages would wait for each other.
         if group.run.number == state.run_end.number and not state.is_in_earlier_stage(group):
             is_awaited |= is_stage_expected
-        timeout = state.settings.close_timeout * (RESTART_TIMEOUT_FACTOR if is_expected else 1)
+        factor = RESTART_TIMEOUT_FACTOR if is_expected and not state.stages else 1
+        timeout = factor * state.settings.close_timeout
         timeout = min(timeout if is_stored else math.inf, LAST_CHECKPOINT_TIMEOUT_SECONDS)
         is_needed = state.is_at_head(group) and is_awaited and not group.departure.is_drain
         is_needed |= not is_stored and can_store_last_step(state, group)
