@@ -15,6 +15,7 @@ from frameworks.script_job import (
     roll_back_during_update,
     wait_for_file,
 )
+from jobs.known_issues import check_promise, parametrize_trigger
 from lightning.pytorch.callbacks import (
     EarlyStopping,
     LambdaCallback,
@@ -624,7 +625,7 @@ def test_rollback_keeps_the_containers_that_a_callback_shares(tmp_path, loads_by
     assert results == [job.run_plain(**keywords)]
 
 
-def apply_state_on_train_start(script):
+def apply_state_on_train_start(script, names):
     class ScaleCallback(lightning.Callback):
         scale = 1.0
 
@@ -646,14 +647,21 @@ def apply_state_on_train_start(script):
 
     callbacks = [ScaleCallback(), ModelCheckpoint("output", save_last=True)]
     module = ScaledModule()
-    options = {"derived_attributes": ["model.scale"]}
-    fit_module(script, module, ckpt_path="last", options=options, max_epochs=3, callbacks=callbacks)
+    keywords = {"options": {"derived_attributes": names}, "max_epochs": 3, "callbacks": callbacks}
+    try:
+        fit_module(script, module, ckpt_path="last", **keywords)
+    except ConfigurationError as error:
+        assert "has changed model.scale" in str(error)
+        return "refused"
     return module.weight.item()
 
 
-def test_on_train_start_sees_the_callback_state_of_ckpt_path(tmp_path):
+@parametrize_trigger("names", ["model.scale"], [], "a trial does not repeat on_train_start")
+def test_on_train_start_sees_the_callback_state_of_ckpt_path(tmp_path, names):
     job = ScriptJob(tmp_path, apply_state_on_train_start)
-    assert job.run_groups(kill_steps=(25,)) == [job.run_plain()]
+    results = job.run_groups(kill_steps=(25,), names=names)
+    check_promise(results != ["refused"])
+    assert results == [job.run_plain(names=names)]
 
 
 def extend_job_with_rate_callback(script, max_epochs):

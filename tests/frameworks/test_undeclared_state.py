@@ -10,6 +10,7 @@ from frameworks import (
     test_trainer_scripts,
 )
 from frameworks.script_job import ScriptJob
+from jobs.known_issues import check_promise, parametrize_trigger
 from lightning.pytorch.callbacks import LambdaCallback
 
 from epochfence.errors import ConfigurationError, ProgramRefusedError
@@ -226,7 +227,7 @@ def test_declaration_reaches_the_replica(tmp_path, framework):
     assert job.run_groups(derived_attributes=["model.temperature"], **keywords) == [8.0]
 
 
-def train_with_dynamic_rotary_table(script):
+def train_with_dynamic_rotary_table(script, long_steps=(2, 4), hidden_state_step=4):
     """A long sample rescales the table, and the next short one resets it."""
     torch.manual_seed(0)
     configuration = transformers.LlamaConfig(
@@ -243,8 +244,9 @@ def train_with_dynamic_rotary_table(script):
     optimizer = torch.optim.SGD(model.parameters(), 0.01)
 
     def run_backward(step_index):
-        tokens = torch.arange(24 if step_index in (2, 4) else 6)[None]
-        model(tokens, labels=tokens, output_hidden_states=step_index == 4).loss.backward()
+        tokens = torch.arange(24 if step_index in long_steps else 6)[None]
+        has_hidden_states = step_index == hidden_state_step
+        model(tokens, labels=tokens, output_hidden_states=has_hidden_states).loss.backward()
 
     if script.group is None:
         for step_index in range(1, 6):
@@ -262,6 +264,22 @@ def train_with_dynamic_rotary_table(script):
 def test_resume_with_another_rotary_table_equals_the_plain_loop(tmp_path):
     job = ScriptJob(tmp_path, train_with_dynamic_rotary_table)
     assert job.run_groups(kill_steps=(4,)) == [job.run_plain()]
+
+
+def train_with_one_long_sequence(script):
+    try:
+        return train_with_dynamic_rotary_table(script, long_steps=(3,), hidden_state_step=2)
+    except ConfigurationError as error:
+        assert "has missed that change" in str(error)
+        return "refused"
+
+
+@parametrize_trigger("kill_step", 4, 3, "no trial has tested the first change of the table")
+def test_resume_after_the_first_long_sequence_equals_the_plain_loop(tmp_path, kill_step):
+    job = ScriptJob(tmp_path, train_with_one_long_sequence)
+    (result,) = job.run_groups(kill_steps=(kill_step,))
+    check_promise(result != "refused")
+    assert result == job.run_plain()
 
 
 def test_save_pretrained_makes_no_attribute_dirty(tmp_path):

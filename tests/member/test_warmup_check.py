@@ -8,6 +8,8 @@ from functools import cached_property
 
 import numpy as np
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
+from jobs.support import wait_for_result
 from jobs.trainer import Trainer
 
 from epochfence.errors import EpochfenceError
@@ -85,6 +87,23 @@ def test_own_counter_is_refused_before_it_contributes(start_job, source, group_s
     if restart_error == "recorded in":
         job.kill(*job.get_members(1))  # A stalled job has no current step to compare.
     assert restart_error in job.run_until_error(leader)
+
+
+@parametrize_trigger(
+    "source", "seeded_generator", "group_generator", "the members differ, as they do with noise"
+)
+def test_running_job_refuses_a_generator_that_is_seeded_once(start_job, source):
+    def has_contributed():
+        return job.get_events("compute", start_time, group=2, is_warmup=False)
+
+    job = start_job(ScaledTrainer, source=source)
+    job.wait_for_more_steps()
+    job.remove_group(2)
+    start_time, (member,) = time.time(), job.get_members(2)
+    job.start(member)
+    member.is_exit_expected = True
+    wait_for_result(lambda: has_contributed() or "undeclared state" in member.read_log())
+    check_promise(not has_contributed())
 
 
 def run_until_group_errors(job):

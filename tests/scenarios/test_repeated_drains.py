@@ -2,6 +2,7 @@
 
 import pytest
 from jobs.known_issues import check_promise, parametrize_trigger
+from scenarios.runner import ScenarioRunner
 from scenarios.scripted_job import ScriptedJob, create_report, recover_job
 
 from epochfence.protocol import service_messages as messages
@@ -15,6 +16,25 @@ def test_new_term_confirms_only_an_operators_drain(fields):
     job.wait_until(lambda: job.get_receivers(messages.Release) == {3})
     details = job.get_status().group_details[3]
     assert (details.is_drain_confirmed, details.is_launcher_stopping) == (not fields, bool(fields))
+
+
+@pytest.mark.parametrize("fault", ["kill A", "lose-disk A"])
+def test_new_term_confirms_an_unforced_drain(fault):
+    runner = ScenarioRunner(0)
+    runner.run_script(f"""
+        job group_count=4 min_replicas=2 compute_seconds=10 copy_speed=1
+        start A,0,1,2,3
+        save-steps A 0,1,2,3
+        drain 3
+        sleep 1
+        {fault}
+        start A
+        save-steps A 0,1,2 3
+        wait A group_details.3.is_drain_confirmed=True group_details.3.was_drained=True
+        expect A copy_count=3
+        sleep 1
+    """)
+    assert runner.job.members[3][0].has_exited_cleanly
 
 
 @parametrize_trigger("is_replaced", False, True, "only the draining service's disk has the drain")

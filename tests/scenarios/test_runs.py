@@ -1,6 +1,7 @@
 """Programs with several iterations and work after them, and consecutive runs of one job."""
 
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
 from scenarios.runner import ScenarioRunner
 
 from epochfence.protocol.service_messages import Leave
@@ -419,6 +420,23 @@ def test_last_step_after_a_refused_drain_has_three_copies(monkeypatch):
         sleep 5
         expect-copies head 3
     """)
+
+
+@parametrize_trigger("is_staggered", False, True, "the steps after the first drain have two copies")
+def test_last_step_of_signalled_drains_has_three_copies(monkeypatch, is_staggered):
+    first_drain = "close-after-drain 2\nsave-steps A 0,1" if is_staggered else ""
+    (runner := ProgramRunner(0, monkeypatch)).run_script(f"""
+        job group_count=3 min_replicas=2
+        start A,0,1,2
+        save-steps A 0,1,2
+        {first_drain}
+        close-after-drain {"0,1" if is_staggered else "0,1,2"}
+        sleep 5
+    """)
+    job = runner.job
+    assert not any(job.iter_members())
+    (checksum,) = job.invariants.saved[job.invariants.saved_step].checksums
+    check_promise(count_copies((disks[0] for disks in job.disks), checksum) == 3)
 
 
 def test_learner_that_alone_evaluates_for_longer_than_an_iteration_is_admitted(monkeypatch):

@@ -76,7 +76,8 @@ def run_member(directory, mode):
     group, rank = int(os.environ["EPOCHFENCE_GROUP"]), int(os.environ["EPOCHFENCE_RANK"])
     path = directory / f"records-{group}-{rank}.jsonl"
     is_first_run = not path.exists()
-    mismatch_steps = [2] * (is_first_run and "mismatch" in os.environ.get("WORKER_FAULT", ""))
+    has_mismatch = "mismatch" in os.environ.get("WORKER_FAULT", "")
+    mismatch_steps = [2] * (is_first_run and has_mismatch)
     record_file = path.open("a", buffering=1)
 
     def write_record(kind, **fields):
@@ -101,7 +102,8 @@ def run_member(directory, mode):
     model = core_model if mode == "plain" else parallelize_model(core_model, mode)
     group_size = 1 if mode == "plain" else 2
     optimizer, scheduler = create_optimizer(model)
-    optimizer.register_step_post_hook(hide_variables(observe_update))
+    hook = hide_variables(observe_update) if has_mismatch else observe_update
+    optimizer.register_step_post_hook(hook)
     dataset = create_dataset()
     replica = Replica(
         model, optimizer, scheduler, max_grad_norm=MAX_GRAD_NORM, on_saved=record_saved_step

@@ -1,6 +1,6 @@
 """Drives the attribute checks of several processes through exact sequences of steps."""
 
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial, reduce
 from types import SimpleNamespace
 
@@ -168,6 +168,56 @@ def test_assignment_of_the_initial_value_restores_no_change(create_process, run_
         create_process(values, run_step).warm_up(3).compute_step(3)
 
 
+def assign_scale_per_phase(process, index, _):
+    if process.phase != (phase := index // 5):
+        process.phase, process.model.scale = phase, 0.5 if phase == 1 else 1.0
+
+
+def fill_mask_per_phase(process, index, _):
+    if process.phase != (phase := index // 5):
+        process.phase = phase
+        process.model.mask.fill_(0.5 if phase == 1 else 1.0)
+
+
+def iter_resumed_gradients(create_process, run_step, saved_step, derived_attributes=()):
+    """Yield the gradients of steps 1 to 12. A new process computes those after `saved_step`."""
+    values = {}
+    for index in range(1, 13):
+        if index in (1, saved_step + 1):
+            process = create_process(values, run_step, derived_attributes).warm_up(index)
+        yield process.compute_step(index)
+
+
+@parametrize_trigger("names", ["model.scale", "model.mask"], [], "a trial does not reset the guard")
+@pytest.mark.parametrize("run_step", [assign_scale_per_phase, fill_mask_per_phase])
+def test_guarded_assignment_resumes_at_every_step(create_process, run_step, names):
+    expected = compute_plain_gradients(run_step, [0] * 12)
+    try:
+        for saved_step in range(1, 12):
+            actual = iter_resumed_gradients(create_process, run_step, saved_step, names)
+            assert list(actual) == expected
+    except ConfigurationError as error:
+        raise BrokenPromiseError(error) from error
+
+
+def assign_after_use(process, index, _):
+    process.model.width = int(4 * process.model.scale)
+    if index == 5:
+        process.model.scale = 0.5
+
+
+@pytest.mark.parametrize(
+    "run_step", [assign_scale_per_phase, fill_mask_per_phase, assign_after_use]
+)
+def test_no_resume_gives_a_wrong_gradient(create_process, run_step):
+    expected = compute_plain_gradients(run_step, [0] * 12)
+    for saved_step in range(1, 12):
+        actual = []
+        with suppress(ConfigurationError):
+            actual.extend(iter_resumed_gradients(create_process, run_step, saved_step))
+        assert len(actual) >= 4 and actual == expected[: len(actual)]
+
+
 def draw_scale(process, *_):
     process.model.scale = process.model.generator.uniform(1, 2)
 
@@ -308,6 +358,35 @@ def test_cache_resumes_after_its_first_change(create_process, saved_step):
         assert create_process(values, fill_mask_per_batch).compute_step(saved_step + 1) == 4
     except ConfigurationError as error:
         raise BrokenPromiseError(error) from error
+
+
+@pytest.mark.parametrize("run_step", CACHES)
+def test_rollback_keeps_a_process_with_a_cache(create_process, run_step):
+    process = create_process(values := {}, run_step)
+    for index in (1, 2):
+        process.compute_step(index, batch_index=index)
+    saved_values = dict(values)
+    process.train_steps(3, 5, batch_index=2)
+    values.clear()
+    values.update(saved_values)
+    actual = process.warm_up(3, batch_index=2).compute_step(3, batch_index=2)
+    assert actual == compute_plain_gradients(run_step, [1, 2, 2])[-1]
+
+
+@pytest.mark.parametrize(
+    "run_step", [assign_scale_per_phase, fill_mask_per_phase, assign_after_use]
+)
+@pytest.mark.parametrize("saved_step", range(1, 5))
+def test_no_rollback_gives_a_wrong_gradient(create_process, run_step, saved_step):
+    (process := create_process(values := {}, run_step)).train_steps(1, saved_step)
+    saved_values, actual = dict(values), []
+    process.train_steps(saved_step + 1, 5)
+    values.clear()
+    values.update(saved_values)
+    with suppress(ConfigurationError):
+        process.warm_up(saved_step + 1)
+        actual.extend(map(process.compute_step, range(saved_step + 1, 8)))
+    assert actual == compute_plain_gradients(run_step, [0] * 7)[saved_step:][: len(actual)]
 
 
 def test_cache_that_each_step_has_refilled_resumes(create_process):

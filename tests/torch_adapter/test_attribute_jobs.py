@@ -7,7 +7,9 @@ from pathlib import Path
 import pytest
 from jobs.support import wait_for_result
 
+from epochfence.protocol.service_messages import RollBackJob
 from epochfence.testing.cluster import Cluster
+from epochfence.transport.client import send_command
 
 REFUSAL = "the program has undeclared state: an earlier step has changed model.temperature"
 
@@ -73,3 +75,12 @@ def test_all_ranks_repeat_a_step_for_the_change_of_one_rank(start_cluster, name)
     (cluster.directory / "rendezvous").unlink()
     cluster.start(*members)
     cluster.wait_for_step(saved_step + 50)
+
+
+def test_rollback_before_a_change_without_an_effect_keeps_the_process(start_cluster):
+    cluster = start_cluster("best_score", 1, service_options={"retained_checkpoints": 64})
+    change_attribute(cluster)
+    command = RollBackJob(wait_for_more_steps(cluster).job_id, 0, (0, 0))
+    assert send_command(cluster.addresses, cluster.token, command, 120).is_successful
+    wait_for_more_steps(cluster)
+    assert cluster.get_members(0)[0].is_running

@@ -1,15 +1,18 @@
 """A step that reads a changed module attribute is repeated with its initial value."""
 
 import base64
+import gc
 import json
 import sys
 import time
+import weakref
 import zlib
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 
 import numpy as np
 import pytest
 import torch
+from jobs.known_issues import BrokenPromiseError, check_promise, mark_known_issue
 from torch import nn
 from torch_adapter.test_differential import Program
 from torch_adapter.test_module_attributes import ScaledProgram
@@ -180,6 +183,27 @@ def test_resume_without_a_change_of_an_earlier_step_is_refused(tmp_path, create_
     assert_plain_result(create_program().run_job(tmp_path, 1), create_program, saved_step)
 
 
+class AliasedBuffer(ChangedInOneStep):
+    def configure_objects(self):
+        self.model.register_buffer("gain", gain := torch.ones(()), persistent=False)
+        self.model.register_forward_hook(lambda _, __, outputs: outputs * gain)
+
+    def change_model(self):
+        self.model.gain.fill_(2)
+
+
+@mark_known_issue("the resumed process observes no read of the attribute")
+@pytest.mark.parametrize("saved_step", [2, 3])
+@pytest.mark.parametrize("create_program", [AddedAttribute, IntegerBesideCache, AliasedBuffer])
+def test_resume_without_a_change_that_is_read_through_an_alias_is_refused(
+    tmp_path, create_program, saved_step
+):
+    with suppress(ConfigurationError):
+        create_program().run_job(tmp_path, saved_step)
+        actual, expected = create_program().run_job(tmp_path, 5), create_program().run_plain(5)
+        check_promise(all(actual[name].equal(value) for name, value in expected.items()))
+
+
 def delete_refusal(directory):
     """An edited source file has this effect."""
     (path,) = directory.rglob("unsaved-change.json")
@@ -314,6 +338,42 @@ class FlagOfProgramVariable(Program):
 def test_correct_program_resumes_with_other_attributes(tmp_path, create_program):
     create_program().run_job(tmp_path, 3)
     assert_plain_result(create_program().run_job(tmp_path, 5), create_program, 5)
+
+
+UNTESTED_CHANGE = mark_known_issue("no trial has tested the change of step 2")
+
+
+@pytest.mark.parametrize(
+    "create_program",
+    [
+        DerivedWithInitialValue,
+        pytest.param(DerivedAtEachChange, marks=UNTESTED_CHANGE),
+        pytest.param(GrowingCache, marks=UNTESTED_CHANGE),
+        pytest.param(PartlyFilledTable, marks=UNTESTED_CHANGE),
+        pytest.param(OptionalCache, marks=UNTESTED_CHANGE),
+        pytest.param(OptionalLargeCache, marks=UNTESTED_CHANGE),
+        pytest.param(LoggedStatistics, marks=UNTESTED_CHANGE),
+    ],
+)
+def test_correct_program_resumes_directly_after_its_first_change(tmp_path, create_program):
+    create_program().run_job(tmp_path, 2)
+    try:
+        assert_plain_result(create_program().run_job(tmp_path, 4), create_program, 4)
+    except ConfigurationError as error:
+        assert "has missed that change" in str(error)
+        raise BrokenPromiseError(error) from error
+
+
+def test_tensor_that_each_step_replaces_is_not_referenced(tmp_path):
+    model, references = (program := Program()).model, []
+    with open_replica(tmp_path, program) as replica:
+        for step in replica.iter_steps(4):
+            model.activation, model.states = torch.rand(3), (torch.rand(3),)
+            references += [weakref.ref(model.activation), weakref.ref(model.states[0])]
+            program.run_step(step.index, replica.submit_gradients)
+        model.activation = model.states = None
+        gc.collect()
+        assert [index for index, each in enumerate(references) if each() is not None] == []
 
 
 def test_resume_directly_after_the_first_change_of_a_cache_needs_a_declaration(tmp_path):
