@@ -147,6 +147,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Figures of earlier versions](figures-of-earlier-versions.md)
 - [History checker and synthetic workload](history-checker.md)
 - [Protocol tests without patched source text](protocol-tests.md)
+- [Review of the tests that changed for 0.7](review-of-changed-tests-0.7.md)
 - [Storage and heal figures on a loaded machine](storage-measurements.md)
 - [The baseline](baseline.md)
 - [The chaos runner](chaos-runner.md)

@@ -1,0 +1,72 @@
+# Review of the tests that changed for 0.7
+
+A model reviewer, who wrote none of the changes, read every modification, deletion and rename in `tests`, `scenarios` and
+`src/epochfence/testing`, and the changes of `docs/guarantees.md`, from ccd36c22 (0.6.0) to **527c1062**. New test files were not reviewed.
+A verdict comes from reading the diff, unless it says that something was run.
+
+## A bug behind a removed case
+
+`AddedAttribute` had left `test_resume_without_a_change_of_an_earlier_step_is_refused`, and no list of changed tests said so.
+The old case fails on the new code: the resume trains **wrong weights**, where 0.6.0 refused it. The step reads the changed attribute through `vars(module)`.
+`module.__dict__` and a closure's reference to a non-persistent buffer have the same result, and 0.6.0 refused both too. A closure's reference to a dict is wrong in both versions.
+`_check_missed_changes` refuses only the reads that it has observed. The manual had described the case as a limit. The reviewer changed no product code.
+
+## Weaker, and restored
+
+"Expected failure" means a strict one, with a row in `docs/known-issues.md`. Each test in the last column was run.
+
+| Change | What was lost | Restored as |
+|---|---|---|
+| `test_attribute_trials.py` dropped `AddedAttribute` and the expected failure of `IntegerBesideCache` from the resumes | The bug above | Expected failure: `test_resume_without_a_change_that_is_read_through_an_alias_is_refused` |
+| The correct programs there resume after step 3 instead of step 2 | Six of the seven are refused after step 2. Only one synthetic case showed that. | One passing case and six expected failures: `test_correct_program_resumes_directly_after_its_first_change` |
+| The dynamic rotary table got other long steps and another kill step | The original workload is refused. | Expected failure: `test_resume_after_the_first_long_sequence_equals_the_plain_loop` |
+| The programs with a guard in a variable were deleted | These correct programs are now refused without a fault. | Expected failure: `test_guarded_assignment_resumes_at_every_step`. It passes with a declaration. |
+| `test_on_train_start_sees_the_callback_state_of_ckpt_path` declares `model.scale` | The unchanged, correct program is refused. | Expected failure without the declaration |
+| The rollbacks of a cache, of a guard and of an assignment after its use were deleted, and so was the resume at that assignment | No test covered them. The product computes no wrong step there. | Passing: `test_rollback_keeps_a_process_with_a_cache`, `test_no_rollback_gives_a_wrong_gradient`, `test_no_resume_gives_a_wrong_gradient` |
+| `test_attribute_jobs.py` lost its rollback | No real process was rolled back over a changed attribute. The old program is now refused before its rollback. | Passing, with an attribute that has no effect |
+| The test that no replaced tensor stays referenced was deleted | The check for a memory leak | Passing: `test_tensor_that_each_step_replaces_is_not_referenced` |
+| `test_warmup_check.py` deleted the expected failure of a generator per group, and its known issue | Only a generator that affects step 1 is now refused. The old test still fails for one that begins in step 2. | The same expected failure |
+| `test_runs.py` turned the expected failure of staggered drains into a refused `drain` | Signals still leave the last steps on two disks. | Expected failure: `test_last_step_of_signalled_drains_has_three_copies` |
+| `test_cancelled_growth.py` also resets the lost group's connection | The silent loss. The old test fails only because the checkpoint is now released before its lease expires, after the transfer has ended. | Passing, with the silent loss and all other assertions |
+| `test_repeated_drains.py` forces its drains | That a new term confirms an unforced drain | Passing, in the simulator: `test_new_term_confirms_an_unforced_drain` |
+| `recording_worker.py` hid its hook from the probe in all cases | Only the injected mismatch needs that: without the wrapper, the three crash cases pass and the three others are rightly refused. | The crash cases use the plain hook. |
+
+## The simulator and the checker
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `operator.py` may force when all disks are copies and one is old | A wider excuse, which a required change needs | Seeds 50000000124 and 59000000132 have this case and now take one force. The fix for restored copies demands it, and `docs/storage.md` says so. It costs availability, since 0.6.0 resumed. `check_file_restore` still forbids a force for copies of equal age, and a new scenario requires the stall. |
+| `operator.py` declines the rollback to the upload | Equal | Run with and without the change: seeds 50000000133 and 59000000285 lose more disks than they tolerate, and end as unrecoverable. Without it, the operator takes the new offer for a second lost proof. `is_unrecoverable` is unchanged, so declining excuses no stall. No random seed accepts the offer; one scenario does. |
+| `runner.py` forces a drain below three holders | Equal for those drains, stricter for others | The product must refuse them now, which `test_drain_copies.py` requires. A forced drain must still abort no attempt. An unforced one must have its copies. |
+| `store.py` | Stricter | A force no longer excuses a step under a seal. Only scenarios that change the URL are exempt. |
+| `service.py`, `leader.py`, `replacement.py`, `store_checks.py` | Stricter | They add invariants and checks. The seeds from 59 * 10^9 are new. `deleted_checkpoint_steps` exempts only from a new invariant. |
+| `member.py`, `job.py`, `pool/launcher.py`, `lightweight.py`, the chaos runner's `force` | Equal | They follow the product's new fields and rules. |
+| `checker/epochs.py` accepts changed store settings as the reason for an epoch | Equal | The job's record now has them, and only an epoch changes it. They have no field that changes by itself. |
+| `checker/files.py` reads format 5, and the invalid format is 99 | Equal | |
+
+## Equal or stricter
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `--force` in `drain.toml`, `drain.txt` and the launcher, member and monitoring tests that drain below three holders | Equal | The refusal is required, and the assertions are unchanged. `cli/test_commands.py` requires the refusal first, which is stricter. |
+| `--force` in `test_group_that_is_drained_after_its_loop...` and in `test_pool.py` | Equal | Both block the copies. The first was run without it: the command rightly fails, since the run ends before the copies are verified. |
+| `test_drains.py` has four groups and a minimum of three | Equal | The old script was run: the new refusal precedes that of the minimum. The faults are the same. |
+| Exit code 8 instead of 0 in `test_restarts.py`, `test_run_end.py` and `test_lost_machines.py` | Stricter | A group that missed the last step no longer reports success. `--close-timeout=1` shortens a wait that the fix made ten times longer, so no real process tests the default wait. |
+| `test_restarts.py` dropped two ranks in the group scope from the duplicate's test | Stricter | That mixed group can no longer form, and a new test requires its refusal. |
+| `test_stop_with_an_absent_store...` waits 75 s instead of 30 s | A longer limit, which a required change needs | The last upload is now retried for 60 s. The test also requires the reported error. |
+| `test_witness.py` lets the store return instead of forcing | Equal | That force is now refused, which `test_store_identity.py` requires. |
+| `test_restore_points.py`, `test_incident_history.py`, `test_invitations.py`, `test_skipped_batches.py`, `test_hook_replay.py`, `test_module_attributes.py`, torchtitan's comparison | Stricter | They require more, or an earlier refusal. |
+| Expected failures that became tests: the logged conflict, full disks, the first restore point, the last checkpoint's kills, the drain timeout, the next stage, the cleartext dashboard | Stricter | The dashboard's test now requires a refusal at the start. |
+| `--run-id` in the upload tests, the service's restart in `test_resized_positions.py` | Equal | New refusals need them, and have their own tests. |
+| Two more warm-ups in expected values, also in `test_stalling_programs.py`, `test_verify.py`, `test_refusals.py` and `frameworks/test_fixed_batch.py` | Equal | The comparisons stay exact. A new test covers a crash on the batch of step 1. |
+| `hide_variables` in `faulty_job.py` and `script_job.py` | Equal | These hooks inject faults from their own variables, which the probe must refuse. The faults are unchanged. |
+| The other rewritten attribute tests | Equal or stricter | Most programs are now refused without a fault. `ChangedMode`, `ChangedContainer`, `NewLargeTensor` and the lazy initialization were expected failures. The 16 incorrect programs were run with resumes after steps 1 to 3: only the aliases were wrong, apart from a random dropout that the plain loop cannot match. |
+| `test_collective_updates.py` kills the group before it reads the events | Equal | It removes a race between two reads, and the tolerance is unchanged. No list of changed tests had it. |
+| DiLoCo's references, `use_distributed_sampler=False`, `gather_for_metrics`, the group without the best checkpoint, `zero_grad()` in `test_fixed_batch.py` | Equal | Each follows a required change, with the same tolerance. |
+| Renamed functions, new arguments, format numbers, streaming thresholds and the retry time in `test_chunks.py` | Equal | The assertions are unchanged. |
+
+## The guarantees
+
+No numbered promise has changed. The limits for an unreachable store, for restored copies, for staggered drains and for Accelerate's `gather` are narrower.
+The limit for an erased disk after an unconfirmed departure is new, but 0.6.0 confirmed no departure's copies at all.
+The limit for undeclared state now claims a refusal of any module attribute that affects a later step, which the bug above contradicts.
