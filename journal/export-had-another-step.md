@@ -14,3 +14,6 @@ Model testers found these exports, which all exited with 0 except the third.
 An export of a step between the restored one and that first step keeps its name until the job exports that step again. The window is one status interval.
 
 **Tests.** `tests/healing/test_export_head.py` and `tests/launcher/test_restored_backup.py`.
+
+**A regression.** The model tester `tester-store` found that a launcher's start also renamed the exports from before a rollback, which must stay. Those of the rollback's parent and of all lower ids are now exempt.
+Test: `test_exports_from_before_a_rollback_keep_their_names`.

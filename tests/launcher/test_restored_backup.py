@@ -3,10 +3,12 @@
 import shutil
 import sys
 from contextlib import closing
+from types import SimpleNamespace
 
 from launcher.commands import create_program_command
 from msgspec.structs import replace
 
+from epochfence.checkpoint import abandoned
 from epochfence.checkpoint.file import read_export, write_rank_file
 from epochfence.state.shard import Shard
 
@@ -60,3 +62,13 @@ def test_exports_of_later_steps_lose_their_names_after_a_restore(workspace):
     launcher.wait_for_matches(f"{later.name} had a step that job .* has abandoned")
     assert not later.exists() and len(list(exports.glob(f"abandoned-{later.name}-*"))) == 1
     assert (exports / "final-step-2").exists()
+
+
+def test_exports_from_before_a_rollback_keep_their_names(tmp_path, monkeypatch):
+    job_ids = ("job", "job-r4", "job-r10")
+    exports = {tmp_path / each: SimpleNamespace(job_id=each, step=100) for each in job_ids}
+    for path in exports:
+        path.mkdir()
+    monkeypatch.setattr(abandoned, "find_any_rank_info", exports.get)
+    abandoned.rename_later_exports(exports, "job-r900", "job-r4", 50)
+    assert [path.name for path in exports if path.exists()] == ["job", "job-r4"]

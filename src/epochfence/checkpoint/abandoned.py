@@ -25,9 +25,20 @@ def list_current_exports(directory: Path) -> dict[Path, ExportInfo]:
     return {path: info for path in paths if (info := find_any_rank_info(path))}
 
 
-def rename_later_exports(exports: Mapping[Path, ExportInfo], job_id: str, saved_step: int) -> None:
-    """`exports` must have been listed before job `job_id` saved `saved_step`."""
+def _get_id_number(job_id: str) -> int:
+    return int(job_id.removeprefix(get_lineage_id(job_id)).removeprefix("-r") or 0)
+
+
+def rename_later_exports(
+    exports: Mapping[Path, ExportInfo], job_id: str, parent_job_id: str | None, saved_step: int
+) -> None:
+    """`exports` must have been listed before job `job_id` saved `saved_step`.
+
+    Those from before a rollback keep their names, since the operator has chosen to leave them.
+    """
     for path, info in exports.items():
+        if parent_job_id and _get_id_number(info.job_id) <= _get_id_number(parent_job_id):
+            continue
         is_later = get_lineage_id(info.job_id) == get_lineage_id(job_id) and info.step > saved_step
         if is_later and find_any_rank_info(path) == info:  # The job may have replaced it since.
             mark_abandoned(path, f"a step that job {job_id} has abandoned")

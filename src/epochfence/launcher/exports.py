@@ -67,7 +67,9 @@ async def rename_abandoned_exports(watcher: StatusWatcher, directory: Path) -> N
                     break
                 previous_step = status.saved_step
             await asyncio.sleep(CHECK_SECONDS)
-        await asyncio.to_thread(rename_later_exports, exports, status.job_id, status.saved_step)
+        await asyncio.to_thread(
+            rename_later_exports, exports, status.job_id, status.parent_job_id, status.saved_step
+        )
 
 
 async def export_while_elected(
