@@ -80,12 +80,12 @@ def test_all_batches_of_a_list_have_the_length_of_the_previous_hook(tmp_path, fr
 
 def test_nested_assignments_are_reverted_only_for_the_loads_of_their_step():
     crop, options = SimpleNamespace(size=(1, 1)), {"length": 1}
-    dataset = SimpleNamespace(transforms=[crop], load_count=0)
-    attributes = LoaderAttributes([dataset, partial(print, options=options)])
+    collator = SimpleNamespace(transforms=[crop], load_count=0)
+    attributes = LoaderAttributes(partial(print, collator, options=options), SAMPLES)
     for index in range(3):
         with attributes.use_initial_values(is_first_batch=not index):
-            assert (crop.size, options["length"], dataset.load_count) == ((1, 1), 1, index)
-            dataset.load_count += 1
+            assert (crop.size, options["length"], collator.load_count) == ((1, 1), 1, index)
+            collator.load_count += 1
         assert not index or (crop.size, options["length"]) == ((2, 2), 2)
         crop.size, options["length"] = (2, 2), 2
     with attributes.use_initial_values(is_first_batch=True):
@@ -94,17 +94,68 @@ def test_nested_assignments_are_reverted_only_for_the_loads_of_their_step():
 
 @pytest.mark.parametrize("assignment", [{"file": object()}, {"_offset": 1}])
 def test_object_with_a_new_resource_or_private_value_keeps_all_assignments(assignment):
-    dataset = SimpleNamespace(shard_index=0, file=object(), _offset=0)
-    attributes = LoaderAttributes([dataset])
+    reader = SimpleNamespace(shard_index=0, file=object(), _offset=0)
+    attributes = LoaderAttributes(reader, SAMPLES)
     with attributes.use_initial_values(is_first_batch=True):
         pass
-    vars(dataset).update(assignment, shard_index=1)
-    expected = dict(vars(dataset))
+    vars(reader).update(assignment, shard_index=1)
+    expected = dict(vars(reader))
     with attributes.use_initial_values(is_first_batch=False):
-        assert vars(dataset) == expected
+        assert vars(reader) == expected
 
 
-@mark_known_issue("only the attributes of the collator and the dataset are reverted")
+class ShardCache:
+    """Holds one shard of 16 samples, which it replaces in place."""
+
+    def __init__(self, rows):
+        self.rows, self.shard_index = rows, 0
+
+    def __len__(self):
+        return 16
+
+    def __getitem__(self, index):
+        if index // 16 != self.shard_index:
+            self.shard_index = index // 16
+            for offset in range(16):
+                self.rows[offset] = 16 * self.shard_index + offset
+        return int(self.rows[index % 16])
+
+    def collate_samples(self, samples):
+        return torch.tensor(samples)
+
+
+def list_trained_samples(script):
+    accelerator, model, samples = Accelerator(cpu=True), torch.nn.Linear(1, 1), set()
+    dataset = ShardCache([*range(16)])
+    loader = DataLoader(dataset, collate_fn=dataset.collate_samples)
+    _, optimizer, loader = accelerator.prepare(model, torch.optim.SGD(model.parameters()), loader)
+    for _ in accelerator.iter_epochs(1):
+        for batch in loader:
+            samples.add(batch.item())
+            assert dataset[20] == 20
+            accelerator.backward(model.weight.sum())
+            optimizer.step()
+            optimizer.zero_grad()
+    return sorted(samples)
+
+
+def test_step_that_reads_the_dataset_changes_no_later_sample(tmp_path):
+    job = ScriptJob(tmp_path, list_trained_samples, batches_per_step=4)
+    assert job.run_groups() == [[*range(16)]]
+
+
+@pytest.mark.parametrize(("rows", "first_index"), [(torch.arange(16), 0), ([*range(16)], 32)])
+def test_collator_with_a_cache_is_not_reverted(rows, first_index):
+    cache = ShardCache(rows)
+    attributes = LoaderAttributes(cache.__getitem__, SAMPLES)
+    with attributes.use_initial_values(is_first_batch=True):
+        assert cache[first_index] == first_index
+    assert cache[20] == 20
+    with attributes.use_initial_values(is_first_batch=False):
+        assert cache[first_index] == first_index
+
+
+@mark_known_issue("only the attributes of the collator are reverted")
 def test_all_batches_of_a_list_have_the_same_value_of_a_closure(tmp_path):
     job = ScriptJob(tmp_path, list_lengths, batches_per_step=3)
     (lengths,) = job.run_groups(framework="accelerate", has_closure=True)
