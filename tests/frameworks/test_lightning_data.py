@@ -2,6 +2,7 @@
 
 import lightning
 import pytest
+import torch
 from frameworks.script_job import ScriptJob
 from frameworks.test_lightning_scripts import Module
 from torch.utils.data import BatchSampler, DataLoader, DistributedSampler, SequentialSampler
@@ -13,9 +14,10 @@ from epochfence.lightning.datamodule_state import DataModuleState
 SAMPLES = list(range(16))
 
 
-def create_trainer(script, **arguments):
+def create_trainer(script, options=(), **arguments):
+    options = script.options | dict(options)
     return lightning.Trainer(
-        strategy="auto" if script.group is None else EpochfenceStrategy(**script.options),
+        strategy="auto" if script.group is None else EpochfenceStrategy(**options),
         logger=False,
         enable_checkpointing=False,
         enable_progress_bar=False,
@@ -149,4 +151,42 @@ def test_datamodule_state_that_cannot_be_saved_is_refused(split):
             return {"split": split}
 
     with pytest.raises(ConfigurationError, match=r"SplitData\.state_dict.*what training changes"):
-        DataModuleState(SplitData())
+        DataModuleState(SplitData(), lightning.Trainer(logger=False).fit_loop)
+
+
+def count_samples(script, max_epochs, extra_state):
+    """Return the sum of the sample counts that the steps have seen."""
+
+    class CountingData(lightning.LightningDataModule):
+        initial_count = initial_step = 0
+
+        def train_dataloader(self):
+            return DataLoader(SAMPLES, 4)
+
+        def compute_count(self):
+            return self.initial_count + 4 * (self.trainer.global_step - self.initial_step)
+
+        def state_dict(self):
+            extras = {"generator": torch.get_rng_state(), "unsupported": range(10)}
+            return {"count": self.compute_count(), "extra": extras.get(extra_state)}
+
+        def load_state_dict(self, state):
+            self.initial_count, self.initial_step = state["count"], self.trainer.global_step
+
+    class CountingModule(Module):
+        def training_step(self, batch, _):
+            torch.rand(1)
+            return -self.weight * data.compute_count()
+
+    options = {"stateless_datamodule": True} if extra_state == "unsupported" else {}
+    module, data = CountingModule(), CountingData()
+    create_trainer(script, options, max_epochs=max_epochs).fit(module, datamodule=data)
+    return module.weight.item()
+
+
+@pytest.mark.parametrize("extra_state", [None, "generator", "unsupported"])
+def test_datamodule_state_may_follow_the_counters_and_generators(tmp_path, extra_state):
+    job = ScriptJob(tmp_path, count_samples)
+    for epoch_count in (1, 2):
+        expected = 4 * sum(range(4 * epoch_count))
+        assert job.run_groups(max_epochs=epoch_count, extra_state=extra_state) == [expected]

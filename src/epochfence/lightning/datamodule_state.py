@@ -1,21 +1,35 @@
 """Makes a LightningDataModule an entry of the Replica's `state=`."""
 
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
 from lightning.pytorch import LightningDataModule
 from lightning.pytorch.utilities.model_helpers import is_overridden
 
 from epochfence.errors import ConfigurationError
+from epochfence.frameworks.snapshots import GeneratorSnapshot
 from epochfence.lightning.refusals import refuse_feature
 from epochfence.torch.auxiliary.json_values import format_value
+from epochfence.torch.determinism import seed_generators
 
 MAX_INITIAL_STATE_BYTES = 48 << 10
 """It shares 64 KiB with the schedulers and the callbacks."""
 
 
 class DataModuleState:
-    def __init__(self, datamodule: LightningDataModule) -> None:
-        self._datamodule = datamodule
+    """Both hooks see counters of 0, and default generators with seed 0.
+
+    The job restores those itself, and the Replica reads and loads a state at different values of
+    them. The saved state thus depends only on the DataModule's own attributes.
+    """
+
+    def __init__(self, datamodule: LightningDataModule, fit_loop: Any) -> None:
+        self._datamodule, self._fit_loop = datamodule, fit_loop
+        generators = GeneratorSnapshot()
+        seed_generators(0)
+        self._seeded_generators = GeneratorSnapshot()
+        generators.restore_state()
         try:
             byte_count = len(format_value(self.state_dict()))
             problem = f"it has {byte_count} bytes" if byte_count > MAX_INITIAL_STATE_BYTES else ""
@@ -25,18 +39,41 @@ class DataModuleState:
             problem,
             f"the result of {type(datamodule).__name__}.state_dict ({problem})",
             f"return only what training changes, in at most {MAX_INITIAL_STATE_BYTES} bytes of "
-            "JSON, and derive the rest in setup()",
+            "JSON, and derive the rest in setup(); if training needs none of it after a resume, "
+            "pass stateless_datamodule=True to EpochfenceStrategy",
         )
 
+    @contextmanager
+    def _hide_job_position(self) -> Iterator[None]:
+        epoch_loop = self._fit_loop.epoch_loop
+        with ExitStack() as restorations:
+            restorations.callback(GeneratorSnapshot().restore_state)
+            self._seeded_generators.restore_state()
+            for progress in (
+                self._fit_loop.epoch_progress,
+                epoch_loop.batch_progress,
+                epoch_loop.automatic_optimization.optim_progress.optimizer.step,
+            ):
+                for counters in vars(progress.total), vars(progress.current):
+                    restorations.callback(counters.update, dict(counters))
+                    counters.update(dict.fromkeys(counters, 0))
+            yield
+
     def state_dict(self) -> dict[str, Any]:
-        return self._datamodule.state_dict() or {}
+        with self._hide_job_position():
+            return self._datamodule.state_dict() or {}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         """The Replica loads in every step, but a DataModule may rebuild its data in each load."""
         if format_value(state) != format_value(self.state_dict()):
-            self._datamodule.load_state_dict(state)
+            with self._hide_job_position():
+                self._datamodule.load_state_dict(state)
 
 
 def collect_datamodule_state(trainer: Any) -> dict[str, DataModuleState]:
-    has_state = is_overridden("load_state_dict", trainer.datamodule)
-    return {"datamodule": DataModuleState(trainer.datamodule)} if has_state else {}
+    datamodule = trainer.datamodule
+    if trainer.strategy.has_stateless_datamodule or not is_overridden(
+        "load_state_dict", datamodule
+    ):
+        return {}
+    return {"datamodule": DataModuleState(datamodule, trainer.fit_loop)}

@@ -94,6 +94,7 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         self._batch_independent_metrics = validate_metric_names(batch_independent_metrics)
         self._guards_hooks = not pop_flag(options, "idempotent_start_hooks")
         self._allows_checkpoint_hooks = pop_flag(options, "stateless_checkpoint_hooks")
+        self.has_stateless_datamodule = pop_flag(options, "stateless_datamodule")
         self._options = JobOptions(options)
         self._sources: list[DataLoader[Any]] = []
         self._driver: FitDriver | None = None
