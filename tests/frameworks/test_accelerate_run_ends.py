@@ -2,6 +2,7 @@
 
 import atexit
 import logging
+import shutil
 import sys
 from contextlib import nullcontext, suppress
 from functools import partial
@@ -85,6 +86,39 @@ def test_continuation_after_a_stop_is_refused(tmp_path, has_lost_markers):
     if has_lost_markers:
         delete_markers(tmp_path)
     check_promise(job.run_groups(stop_step=None) == ["refused"])
+
+
+def test_continuation_on_copied_directories_is_refused(tmp_path):
+    (original := tmp_path / "original").mkdir()
+    assert ScriptJob(original, stop_by_trigger).run_groups(stop_step=5) == [1]
+    copy = shutil.copytree(original, tmp_path / "copy")
+    assert ScriptJob(copy, stop_by_trigger).run_groups(stop_step=None) == ["refused"]
+
+
+def break_from_held_iterator(script, max_steps, increment):
+    training, epoch_ends = Training(script), SavedValues(count=0)
+    training.accelerator.register_for_checkpointing(epoch_ends)
+    try:
+        for _ in training.iter_epochs(1, max_steps=max_steps):
+            batches = enumerate(training.loader)
+            for _, batch in batches:
+                training.accelerator.backward(-training.model(batch).mean())
+                training.optimizers[0].step()
+                training.model.zero_grad()
+                if training.accelerator.completed_steps == max_steps:
+                    break
+            epoch_ends.count += increment
+    except ConfigurationError:
+        return "refused"
+    return training.weight
+
+
+@parametrize_trigger("increment", 0, 1, "the end of a loop over a held iterator is not observed")
+def test_continuation_after_a_held_iterator_is_refused_only_for_a_change(tmp_path, increment):
+    job = ScriptJob(tmp_path, break_from_held_iterator)
+    assert job.run_groups(max_steps=3, increment=increment) == [3]
+    expected = "refused" if increment else 6
+    check_promise(job.run_groups(max_steps=6, increment=increment) == [expected])
 
 
 def count_ended_runs(script):

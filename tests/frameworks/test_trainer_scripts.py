@@ -285,6 +285,15 @@ def test_log_line_without_a_term_is_read(tmp_path):
     assert history.read_entries({"a": 0}, 2, {"s": 1}) == [{"step": 1}]
 
 
+def test_log_history_keeps_the_entry_of_the_step_at_which_a_job_has_moved(tmp_path):
+    original, moved = LogHistory(tmp_path, 0), LogHistory(tmp_path, 1)
+    entries = [{"step": index, "loss": 1.0, "grad_norm": 3.0} for index in (1, 2)]
+    for entry in entries:
+        original.append_entry("a", entry, {})
+    moved.append_entry("a-r5", {"step": 1, "loss": 1.0}, {})
+    assert moved.read_entries({"a": 0, "a-r5": 1}, 3, {}) == entries[:1]
+
+
 def count_tokens(script):
     samples = [
         {"input_ids": [5] * 4, "labels": [5] * 4},

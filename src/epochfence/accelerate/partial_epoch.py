@@ -1,9 +1,9 @@
 """Detects changes of registered objects that a continued run would lack.
 
 If a run ends inside an epoch, the code after the inner loop runs, but no step saves its changes.
-A continued run does not repeat that code, since its epoch goes on. An empty file, named for the job
-and the step, records such a change. The last step before `max_steps` also saves the name of a file
-that records the absence of a change, so a run that continues on other disks assumes one.
+A continued run does not repeat that code, since its epoch goes on. An empty file, named for the
+step and the job id that has saved it, records such a change. The last step before `max_steps` also
+saves the name of a file that records the absence of a change, so a run on other disks assumes one.
 """
 
 from collections.abc import Sequence
@@ -33,11 +33,14 @@ class PartialEpochGuard:
         self._directory = loop.replica.settings.data_directory.parents[1]
         self._recorded: tuple[Path, str] | None = None
         """The marker's path and the objects' state when the inner loop ended inside an epoch."""
-        self._is_checked = False
+        self._is_checked = self._has_submitted_final_step = False
 
     def _get_marker_path(self) -> Path:
-        job_id, step_index = self._loop.replica.job_id, self._loop.completed_index
-        return self._directory / f"unsaved-epoch-end-{job_id}-{step_index}"
+        """A move or a forced recovery changes the job's id, but not the ids that a step has."""
+        loop = self._loop
+        first_steps = loop.values.get("jobs") or {loop.replica.job_id: 0}
+        job_id = max(first_steps, key=first_steps.__getitem__)
+        return self._directory / f"unsaved-epoch-end-{job_id}-{loop.completed_index}"
 
     def _find_unchanged_marker(self) -> Path | None:
         """Return None unless the completed step was the final one of its run."""
@@ -55,18 +58,21 @@ class PartialEpochGuard:
 
     def mark_changes(self) -> None:
         """Call when the outer loop ends without an exception."""
-        if self._recorded is not None:
-            path, state = self._recorded
-            marker = path if state != self._format_state() else self._find_unchanged_marker()
-            if marker and path == self._get_marker_path():
-                marker.touch()
-                sync_directory(self._directory)
+        path, marker = self._get_marker_path(), self._find_unchanged_marker()
+        if self._recorded and self._recorded[0] == path:
+            marker = marker if self._recorded[1] == self._format_state() else path
+        elif not self._has_submitted_final_step:  # Otherwise a variable holds the inner iterator.
+            return
+        if marker:
+            marker.touch()
+            sync_directory(self._directory)
 
     def prepare_submission(self) -> None:
         self._check_continuation()
         if (step_index := self._loop.completed_index + 1) == self._early_final_step:
             name = f"unchanged-epoch-end-{self._loop.replica.job_id}-{step_index}"
             self._loop.values[_UNCHANGED_MARKER_KEY] = [step_index, name]
+            self._has_submitted_final_step = True
 
     def _check_continuation(self) -> None:
         """Only a process's first step can continue a run."""

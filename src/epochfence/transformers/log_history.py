@@ -31,7 +31,7 @@ class LogHistory:
     def read_entries(
         self, first_steps: dict[str, int], end_step: int, terms: dict[str, int]
     ) -> list[dict[str, Any]]:
-        """Return the entries before `end_step`. Each job id is valid from its first step on."""
+        """Return the entries before `end_step`. A job id and its parent share its first step."""
         entries: dict[tuple[Any, ...], dict[str, Any]] = {}
         lineage = sorted((step_index, job_id) for job_id, step_index in first_steps.items())
         # Where no term is known, the entries of the latest process win.
@@ -45,8 +45,9 @@ class LogHistory:
                 term = rest[0] if rest else None
                 if term and find_term(terms, entry["step"]) not in (term, None):
                     continue  # A restored backup has abandoned its step.
-                owners = [owner for step_index, owner in lineage if step_index <= entry["step"]]
-                if entry["step"] < end_step and owners[-1:] == [job_id]:
+                owners = [owner for step_index, owner in lineage if step_index < entry["step"]]
+                is_valid = owners[-1:] == [job_id] or (entry["step"], job_id) in lineage
+                if entry["step"] < end_step and is_valid:
                     # The entry of a repeated epilogue has no grad_norm.
                     kind = entry["step"], *sorted(entry.keys() - {"grad_norm"})
                     counts[kind] += 1
