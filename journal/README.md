@@ -162,6 +162,10 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### Frameworks
 
+- [A DataModule loaded a stale state in every step](lightning-datamodule-loaded-stale-state.md)
+- [A held iterator refused the continuation of an Accelerate job](held-iterator-refused-continuation.md)
+- [A moved Accelerate job overwrote its best model](moved-accelerate-job-missed-its-marker.md)
+- [A reverted dataset returned other samples](loader-revert-read-other-samples.md)
 - [`callback_metrics` lacked a logged name in its first step](lightning-callback-metric-missing.md)
 - [`end_of_dataloader` was never true in training](accelerate-end-of-dataloader.md)
 - [`gather` of a training total covers one group after an evaluation](accelerate-gather-of-training-totals.md)
