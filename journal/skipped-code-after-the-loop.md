@@ -28,3 +28,6 @@ A launcher now expects a group that only waits for a remote rank for 60 s, and o
 **A regression.** The model tester `tester-drains` found that the longer wait also applied between stages, so one hanging start stopped all training for ten minutes.
 Nothing shows whether a stage is the last one, so a named stage waits `--close-timeout`, as in 0.6.0. A group that misses a program's last named stage still makes `run` exit with 8.
 Test: `test_only_a_program_without_stages_waits_long_for_a_restart`.
+
+**A slow restart with several launchers.** The same tester found that a launcher killed its late group between the opening of its Replica and its connection, since that looked like a wait for other ranks.
+A launcher that runs the whole group now knows that it has none. For a group that spans launchers this window remains, and `run` then exits with 8. Test: `tests/launcher/test_late_starts.py`.

@@ -226,7 +226,8 @@ class GroupSupervisor:
         is_connected = self._watcher.get_group_state(self.group) in CONNECTED_STATES
         if not self.is_running:
             return self.rendezvous is not None and not is_connected
-        return not is_connected and all(each.is_open for each in self._read_programs())
+        has_peers = len(self._assignment.ranks) < self._settings.group_size
+        return has_peers and not is_connected and all(p.is_open for p in self._read_programs())
 
     @property
     def has_opened_replica(self) -> bool:

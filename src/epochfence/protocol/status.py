@@ -258,7 +258,7 @@ class LauncherStatus(Message, frozen=True, rename={
     "exporting_group": "x", "group_limit": "l", "waiting_group_limit": "w", "peers": "p",
     "is_resuming": "u", "is_uploading": "up", "launcher_count": "lc",
     "sealed_url": "us", "last_step": "ls", "has_store": "hs",
-    "earlier_group_counts": "h", "aggregator": "v",
+    "earlier_group_counts": "h", "aggregator": "v", "parent_job_id": "pj",
 }):  # fmt: skip
     """The part of a Status that concerns one launcher. Thousands get it, so its keys are short."""
 
@@ -297,6 +297,7 @@ class LauncherStatus(Message, frozen=True, rename={
     """The launcher opens its next lasting connections to the service through this aggregator."""
     launcher_count: int = 0
     """This many launchers have subscribed. It is 0 unless they lengthen the refresh interval."""
+    parent_job_id: str | None = None
 
 
 def get_refresh_seconds(group_count: int, launcher_count: int = 0) -> float:

@@ -171,6 +171,7 @@ class Subscriptions:
             is_uploading=self._is_uploading,
             has_store=status.upload is not None,
             last_step=status.last_step,
+            parent_job_id=status.parent_job_id,
             aggregator=self._find_aggregator(groups[0]) if groups else None,
             is_resuming=status.stall_kind == "recovering" and status.batch_count > 0,
             launcher_count=launcher_count if is_lengthened else 0,
