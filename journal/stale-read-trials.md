@@ -31,3 +31,6 @@ The testers' corpus ran through `StepTrials` with two warm-ups per process, for 
 | 73 correct ones | None is refused without a fault, and 8 need trials. One guarded assignment is refused at the restart directly after its first change. BigBird's step 1 differs from the plain loop's, apparently since its first call draws random numbers, which a warm-up now does. |
 | 123 held-out models | None is refused, and 2 need trials. |
 | 21 that depend on their history | 20 are refused without a fault, and a change in step 1 at the first restart. Only the counter with a threshold saves wrong steps, after a restart before that threshold. |
+
+**Aliases.** A model reviewer found that a resume within two steps of a change lost an attribute that steps read through `vars(module)` or a closure, which 0.6.0 refused.
+Its one trial now runs in the step after the change, and gives it the status `unread`. A process that has missed an untested change is refused even without a visible read.

@@ -7,12 +7,12 @@ import sys
 import time
 import weakref
 import zlib
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager, nullcontext
 
 import numpy as np
 import pytest
 import torch
-from jobs.known_issues import BrokenPromiseError, check_promise, mark_known_issue
+from jobs.known_issues import BrokenPromiseError, mark_known_issue
 from torch import nn
 from torch_adapter.test_differential import Program
 from torch_adapter.test_module_attributes import ScaledProgram
@@ -192,16 +192,14 @@ class AliasedBuffer(ChangedInOneStep):
         self.model.gain.fill_(2)
 
 
-@mark_known_issue("the resumed process observes no read of the attribute")
 @pytest.mark.parametrize("saved_step", [2, 3])
 @pytest.mark.parametrize("create_program", [AddedAttribute, IntegerBesideCache, AliasedBuffer])
 def test_resume_without_a_change_that_is_read_through_an_alias_is_refused(
     tmp_path, create_program, saved_step
 ):
-    with suppress(ConfigurationError):
+    with pytest.raises(ConfigurationError, match=r"undeclared state.* step 3 (may read|reads) it"):
         create_program().run_job(tmp_path, saved_step)
-        actual, expected = create_program().run_job(tmp_path, 5), create_program().run_plain(5)
-        check_promise(all(actual[name].equal(value) for name, value in expected.items()))
+        create_program().run_job(tmp_path, 5)
 
 
 def delete_refusal(directory):
