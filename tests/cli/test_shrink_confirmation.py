@@ -16,7 +16,7 @@ from epochfence.cli import resize
 )
 def test_shrink_is_confirmed_only_by_its_own_job(monkeypatch, later_job_ids, is_confirmed):
     status = recover_job().get_status()
-    statuses = [status, *(replace(status, job_id=job_id) for job_id in later_job_ids)]
+    statuses = [status, *(replace(status, job_id=each, group_count=2) for each in later_job_ids)]
     monkeypatch.setattr(resize, "fetch_recovered_status", fetch := Mock(side_effect=statuses))
     monkeypatch.setattr(resize, "execute_operation", lambda *_: "complete")
     with nullcontext() if is_confirmed else pytest.raises(TimeoutError, match="keep their data"):
