@@ -1,0 +1,98 @@
+"""Known issues of PyTorch programs in a job of one group."""
+
+import sys
+
+import numpy as np
+import pytest
+import torch
+from jobs.known_issues import check_promise, parametrize_trigger
+from torch import nn
+from torch_adapter.local_member import LocalMember
+from torch_adapter.test_loader import create_loader
+from torch_adapter.test_replica import cluster as cluster
+from torch_adapter.test_state_dict_optimizers import GrowingState, create_objects, run_backward
+from torch_adapter.test_stream_partitions import SampledSource, declare_seed
+
+from epochfence import ConfigurationError
+from epochfence.testing.cluster import Cluster
+from epochfence.torch import Replica
+
+
+@pytest.mark.usefixtures("cluster")
+@parametrize_trigger("wrapper", "Lookahead", "OrthoGrad", "a restore reorders the inner state")
+def test_optimizer_wrapper_trains(wrapper):
+    library, model = pytest.importorskip("pytorch_optimizer"), nn.Linear(8, 2)
+    optimizer = getattr(library, wrapper)(torch.optim.AdamW(model.parameters()))
+    try:
+        with Replica(model, optimizer) as replica:
+            for _ in replica.iter_steps(3):
+                replica.backward(model(torch.randn(4, 8)).square().mean())
+                replica.submit_gradients()
+    except ConfigurationError as error:
+        assert "changes attribute 'optimizer'" in str(error)
+        check_promise(False, error)
+
+
+@parametrize_trigger("reserve_bytes", 1 << 18, 0, "the state's layout is fixed before step 0")
+def test_optimizer_state_may_grow_after_the_second_step(reserve_bytes):
+    member = LocalMember(create_objects(GrowingState, 128), optimizer_reserve_bytes=reserve_bytes)
+    try:
+        for _ in range(6):
+            member.run_step(run_backward)
+    except ConfigurationError as error:
+        assert "optimizer_reserve_bytes" in str(error)
+        check_promise(False, error)
+
+
+@parametrize_trigger("has_common_seed", False, None, "they look like the shards of one shuffle")
+def test_streams_that_differ_by_a_tag_sample_independently(has_common_seed):
+    class TaggedSource(SampledSource):
+        def __init__(self, index, _):
+            super().__init__(0, seed=0)
+            self.tag = index
+
+        def __iter__(self):
+            return ((self.tag, sample) for sample, _ in super().__iter__())
+
+    loader = create_loader(declare_seed(TaggedSource, has_common_seed), 6, stream_count=4)
+    batches = [loader.load_batch(index) for index in range(4)]
+    assert len({tags[0].item() for tags, _ in batches}) == 4
+    check_promise(len({tuple(samples.tolist()) for _, samples in batches}) == 4, batches)
+
+
+@pytest.mark.usefixtures("cluster")
+@parametrize_trigger("draw_number", torch.rand, np.random.rand, "only torch's generators return")
+def test_evaluation_leaves_the_random_numbers_of_its_step(draw_number):
+    """An audit repeats the step as a warm-up, which skips the evaluation."""
+    model, numbers = nn.Linear(1, 1), set()
+    with Replica(model, torch.optim.SGD(model.parameters())) as replica:
+        for step in replica.iter_steps(1):
+            if not step.is_warmup:
+                with replica.use_saved_state():
+                    draw_number(1)
+            numbers.add(draw_number(1).item())
+            replica.backward(model(torch.ones(1, 1)).sum())
+            replica.submit_gradients()
+    check_promise(len(numbers) == 1, numbers)
+
+
+@parametrize_trigger("batch_count", 1, 3, "each batch's difference includes the reset")
+def test_reset_of_a_summed_buffer_counts_once(tmp_path, monkeypatch, batch_count):
+    model = nn.Linear(1, 1)
+    model.register_buffer("usage_count", torch.zeros((), dtype=torch.int64))
+    optimizer, options = torch.optim.SGD(model.parameters()), {"batches_per_step": batch_count}
+    with Cluster(tmp_path, group_count=1, command=[sys.executable], service_options=options) as job:
+        job.start(job.services[0])
+        job.wait_until(lambda _: True)
+        monkeypatch.setenv("EPOCHFENCE_QUORUM", str(job.addresses[0]))
+        monkeypatch.setenv("EPOCHFENCE_GROUP", "0")
+        monkeypatch.setenv("EPOCHFENCE_DATA_DIR", str(tmp_path / "member"))
+        with Replica(model, optimizer, buffer_reductions={"usage_count": "sum"}) as replica:
+            loader = replica.create_loader(torch.ones(64, 1), 1)
+            for _, batches in replica.iter_batches(loader, 2, accumulate=True):
+                model.usage_count.zero_()
+                for batch in batches:
+                    model.usage_count += 1
+                    replica.backward(model(batch).mean())
+                replica.submit_gradients()
+    check_promise(model.usage_count == batch_count, model.usage_count)
