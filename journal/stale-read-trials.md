@@ -34,3 +34,6 @@ The testers' corpus ran through `StepTrials` with two warm-ups per process, for 
 
 **Aliases.** A model reviewer found that a resume within two steps of a change lost an attribute that steps read through `vars(module)` or a closure, which 0.6.0 refused.
 Its one trial now runs in the step after the change, and gives it the status `unread`. A process that has missed an untested change is refused even without a visible read.
+
+**Two regressions that a model tester found.** A trial that followed its step was a warm-up, so guarded code after the submission never saw that step, and a `break` lost it. That trial now repeats the step without `is_warmup`, and the end of the loop submits a held step.
+A trial also blamed the attribute for the program's noise, and for code that skips warm-ups. A difference now causes further trials after the step, whose spread is the noise. An effect below that noise is admitted.

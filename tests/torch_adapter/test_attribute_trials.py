@@ -3,6 +3,7 @@
 import base64
 import gc
 import json
+import math
 import sys
 import time
 import weakref
@@ -485,7 +486,14 @@ def test_job_gets_the_results_of_the_step_and_not_of_its_trial(tmp_path, accumul
         return
     with open_replica(tmp_path, program) as replica:
         run_steps(replica)
-    assert computations[4:] == [(3, False), (3, True), (4, True), (4, False), (5, True), (5, False)]
+    assert computations[4:] == [
+        (3, False),
+        (3, False),
+        (4, True),
+        (4, False),
+        (5, True),
+        (5, False),
+    ]
     assert counts[3:] == [1, 1, 2, 2, 3, 3, 4]
     assert_plain_result(model.state_dict(), Program, 5)
 
@@ -503,6 +511,56 @@ def test_trial_compares_only_the_assignments_that_it_makes_too(tmp_path, has_eff
                 best["loss"], group["lr"] = step.index, 0.1 / (1 + count * has_effect)
             program.run_step(step.index, replica.submit_gradients)
     assert has_effect or best == {"loss": 4}
+
+
+@pytest.mark.parametrize("has_break", [False, True])
+def test_code_after_the_submission_sees_a_step_with_an_unpredicted_trial(tmp_path, has_break):
+    model, saved_steps = (program := Program()).model, []
+    model.total, expected = 0, Program().run_plain(3 if has_break else 5)
+    with open_replica(tmp_path, program) as replica:
+        for step in replica.iter_steps(5):
+            model.total += 1
+            if step.index == 3:
+                print(model.total)
+            program.run_step(step.index, replica.submit_gradients)
+            if not step.is_warmup:
+                if has_break and step.index == 3:
+                    break
+                saved_steps.append(replica.wait_for_saved_step())
+        assert all(model.state_dict()[name].equal(value) for name, value in expected.items())
+        assert replica.wait_for_saved_step() == (3 if has_break else 5)
+    assert has_break or {*saved_steps} == {1, 2, 3, 4, 5}
+
+
+class NoisyCache(OptionalCache):
+    """The noise begins after the check of the new job. Only `factor` has an effect."""
+
+    factor = 1
+
+    def begin_step(self, index):
+        super().begin_step(index)
+        self.count = getattr(self, "count", 0) + (index > 1)
+
+    def scale_outputs(self, model, _, outputs):
+        noise = 1 + 0.01 * math.sin(self.count**2)
+        return outputs * noise * (1.5 if model.table is None else model.table[-1] * self.factor)
+
+
+def test_trial_tells_noise_from_the_effect_of_an_attribute(tmp_path):
+    NoisyCache().run_job(tmp_path / "cache", 6)
+    (program := NoisyCache()).factor = 2
+    with pytest.raises(ConfigurationError, match="step 3 reads it"):
+        program.run_job(tmp_path / "state", 6)
+
+
+def test_cache_is_accepted_beside_a_schedule_that_skips_warmups(tmp_path):
+    program, progress = GrowingCache(), {"count": 0}
+    with open_replica(tmp_path, program, state={"progress": progress}) as replica:
+        for step in replica.iter_steps(6):
+            progress["count"] += not step.is_warmup
+            program.optimizer.param_groups[0]["lr"] = 0.1 / (1 + progress["count"])
+            program.run_step(step.index, replica.submit_gradients)
+    assert progress == {"count": 6}
 
 
 def test_compiled_layers_share_their_graphs_with_watched_attributes(tmp_path):

@@ -1,6 +1,8 @@
 """Small summaries of a computation's results, which a trial compares."""
 
-from collections.abc import Mapping
+import math
+from collections.abc import Mapping, Sequence
+from itertools import combinations, starmap
 from typing import Any
 
 import numpy as np
@@ -14,6 +16,7 @@ from epochfence.torch.update_format import STATE_CHANGE_KEY
 SEGMENT_COUNT = 1024
 HOST_TOLERANCE, DEVICE_TOLERANCE = 1e-5, 1e-3
 """A cache of another length may round differently, and a device's kernels may be unordered."""
+NOISE_FACTOR = 2
 _IGNORED_PREFIXES = (BATCH_DIGESTS_KEY, CURSORS_KEY, STATE_CHANGE_KEY)
 Summary = dict[str, Any]
 
@@ -42,17 +45,34 @@ def is_finite(summary: Summary) -> bool:
     return all(np.isfinite(each).all() for each in summary.values() if isinstance(each, np.ndarray))
 
 
-def _is_close(actual: Any, expected: Any, tolerance: float) -> bool:
-    if not isinstance(expected, np.ndarray):
-        return bool(actual == expected)
-    if np.shape(actual) != expected.shape:
-        return False
+def _compute_distance(actual: Any, expected: Any) -> float:
+    """Return the relative difference of two entries, which is infinite unless both are numbers."""
+    if not (isinstance(actual, np.ndarray) and isinstance(expected, np.ndarray)):
+        return 0.0 if type(actual) is type(expected) and actual == expected else math.inf
+    if actual.shape != expected.shape:
+        return math.inf
     actual, expected = actual.astype(np.complex128), expected.astype(np.complex128)
     with np.errstate(all="ignore"):
-        return bool(np.linalg.norm(actual - expected) <= tolerance * np.linalg.norm(expected))
+        difference = np.linalg.norm(actual - expected)
+        distance = float(difference and difference / np.linalg.norm(expected))
+    return math.inf if math.isnan(distance) else distance
 
 
-def list_differences(actual: Summary, expected: Summary, tolerance: float) -> list[str]:
-    """Only the step itself makes an assignment that it guards with `not step.is_warmup`."""
-    keys = (key for key in expected if key in actual)
-    return [key for key in keys if not _is_close(actual[key], expected[key], tolerance)]
+def find_differences(
+    trials: Sequence[Summary], expected: Summary, tolerance: float
+) -> dict[str, bool]:
+    """Return the keys in which `expected` differs by more than the trials do from each other.
+
+    A key's value is whether several trials agree on it, so that noise cannot explain it.
+    Only the step itself makes an assignment that it guards with `not step.is_warmup`.
+    """
+    differences = {}
+    for key, value in expected.items():
+        values = [trial[key] for trial in trials if key in trial]
+        if isinstance(value, np.ndarray):
+            values = [each for each in values if is_finite({key: each})] or values[:1]
+        noise = max(starmap(_compute_distance, combinations(values, 2)), default=0.0)
+        distance = min((_compute_distance(each, value) for each in values), default=0.0)
+        if distance > max(tolerance, NOISE_FACTOR * noise):
+            differences[key] = len(trials) > 1 and noise <= tolerance
+    return differences

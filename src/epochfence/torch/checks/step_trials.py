@@ -1,8 +1,9 @@
 """Refuses a step whose results depend on a stale read of a module attribute.
 
-A *trial* is a warm-up on the step's own batches, in which the dirty attributes have their initial
-values. It precedes the step if the previous one has predicted a stale read. Otherwise it follows
-the step, whose submission waits for it. The job gets only the step's own results.
+A *trial* repeats the step's own batches, while the dirty attributes have their initial values.
+It precedes the step as a warm-up if the previous one has predicted a stale read. Otherwise it
+follows the step, like the repetition of an aborted one, and the submission waits for it. The job
+gets only the step's own results.
 """
 
 import logging
@@ -35,6 +36,8 @@ from epochfence.torch.update_format import STATE_CHANGE_KEY
 
 logger = logging.getLogger(__name__)
 WARNING_TRIAL_COUNT = 8
+MAX_REPETITION_COUNT = 8
+"""Trials that differ from their step are repeated, to measure the program's own noise."""
 _ended_steps = weakref.WeakKeyDictionary[nn.Module, int]()
 """By model, the step on which this process has closed its last Replica."""
 
@@ -51,6 +54,7 @@ class _Trial:
     submission: StepSubmission | None = None
     """That of the step, if the trial follows it."""
     results: dict[int, Summary] = field(default_factory=dict)
+    earlier_results: tuple[dict[int, Summary], ...] = ()
     has_begun: bool = False
     is_finished: bool = False
 
@@ -76,6 +80,8 @@ class StepTrials:
         self._packed: tuple[Mapping[str, str], Any] = {}, create_empty_record()
         self._step: Step | None = None
         self._is_discarded = self._is_trial_expected = False
+        self._predicts_trials = not self._is_framework
+        """False once a warm-up has differed from its step, as it does in a noisy program."""
         self._trial: _Trial | None = None
         self._trial_count = self._part_index = 0
         self._results: dict[int, Summary] = {}
@@ -121,7 +127,21 @@ class StepTrials:
             return step
         if not self._is_framework:
             self._reset_attributes()
-        return replace(step, is_warmup=True)
+        # The code after the submission that applies the update must not see a warm-up.
+        return step if self.has_held_submission else replace(step, is_warmup=True)
+
+    @property
+    def has_held_submission(self) -> bool:
+        return self._trial is not None and self._trial.submission is not None
+
+    def take_held_submission(self) -> StepSubmission | None:
+        """The program has left its loop after the step, whose trial then remains untested."""
+        trial = self._trial
+        if trial is None or trial.submission is None or self._is_framework:
+            return None
+        # A trial that has begun, or one that has differed from the step, must decide first.
+        is_pending = trial.has_begun or bool(trial.earlier_results)
+        return None if is_pending else self._add_record(trial.submission)
 
     def begin_framework_batches(self) -> None:
         """The program's code runs on after the submission, and must not see a trial's values."""
@@ -160,16 +180,24 @@ class StepTrials:
             return
         is_on_host = self._state.parameters.device.type == "cpu"
         tolerance = step_results.HOST_TOLERANCE if is_on_host else step_results.DEVICE_TOLERANCE
+        differences: dict[str, bool] = {}
+        repetitions = *trial.earlier_results, trial.results
         for index, expected in self._results.items():
-            actual = trial.results.get(index, dict.fromkeys(expected))
-            if differences := step_results.list_differences(actual, expected, tolerance):
-                if self._is_base_undone():
-                    return
-                raise create_refusal(
-                    paths or trial.reset_paths,
-                    f"step {self._step and self._step.index} reads it: with the initial value, "
-                    f"its result differs in {differences[0]}",
-                )
+            actual = [results.get(index, dict.fromkeys(expected)) for results in repetitions]
+            differences |= step_results.find_differences(actual, expected, tolerance)
+        if differences and trial.submission and self._is_base_undone():
+            self._untested_paths = set()
+            return
+        if any(differences.values()) or (differences and len(repetitions) >= MAX_REPETITION_COUNT):
+            raise create_refusal(
+                paths or trial.reset_paths,
+                f"step {self._step and self._step.index} reads it: with the initial value, "
+                f"its result differs in {max(differences, key=differences.__getitem__)}",
+            )
+        if differences:  # Further trials follow the step.
+            self._predicts_trials = False
+            self._untested_paths = self._untested_paths or trial.reset_paths
+            return
         self.guard.record_passed_trial(paths)
         self._untested_paths = self._untested_paths - paths
         if self._trial_count == WARNING_TRIAL_COUNT and paths:
@@ -194,7 +222,11 @@ class StepTrials:
         if trial.submission is None:
             return None
         self._compare_results(trial)
-        return self._add_record(trial.submission)
+        if not self._votes.combine_flags(bool(self._untested_paths & trial.reset_paths))[0]:
+            return self._add_record(trial.submission)
+        results = *trial.earlier_results, trial.results
+        self._trial = _Trial(trial.reset_paths, trial.submission, earlier_results=results)
+        return None
 
     def finish_step(
         self,
@@ -214,7 +246,7 @@ class StepTrials:
             self._record_results(contribution, weight)
         if trial:
             self._compare_results(trial)
-        is_expected = not self._is_framework and self.guard.is_trial_expected()
+        is_expected = self._predicts_trials and self.guard.is_trial_expected()
         flags = bool(self._untested_paths), is_expected
         is_due, self._is_trial_expected = self._votes.combine_flags(*flags)
         submission = prepare_submission(contribution)
