@@ -13,7 +13,7 @@ from contextlib import contextmanager, nullcontext
 import numpy as np
 import pytest
 import torch
-from jobs.known_issues import BrokenPromiseError, mark_known_issue
+from jobs.known_issues import BrokenPromiseError, check_promise, mark_known_issue
 from torch import nn
 from torch_adapter.test_differential import Program
 from torch_adapter.test_module_attributes import ScaledProgram
@@ -530,6 +530,19 @@ def test_code_after_the_submission_sees_a_step_with_an_unpredicted_trial(tmp_pat
         assert all(model.state_dict()[name].equal(value) for name, value in expected.items())
         assert replica.wait_for_saved_step() == (3 if has_break else 5)
     assert has_break or {*saved_steps} == {1, 2, 3, 4, 5}
+
+
+@mark_known_issue("the step's submission waits for its trial")
+def test_saved_state_after_an_unpredicted_read_is_the_submitted_step(tmp_path):
+    (program := Program()).model.total = 0
+    with open_replica(tmp_path, program) as replica:
+        for step in replica.iter_steps(3):
+            program.model.total += 1
+            if step.index == 3:
+                print(program.model.total)
+            program.run_step(step.index, replica.submit_gradients)
+            if not step.is_warmup:
+                check_promise(replica.wait_for_saved_step() == step.index)
 
 
 class NoisyCache(OptionalCache):
