@@ -1,7 +1,7 @@
 # Review of the tests that changed for 0.7
 
 A model reviewer, who wrote none of the changes, read every modification, deletion and rename in `tests`, `scenarios` and
-`src/epochfence/testing`, and the changes of `docs/guarantees.md`, from ccd36c22 (0.6.0) to **527c1062**. New test files were not reviewed.
+`src/epochfence/testing`, and the changes of `docs/guarantees.md`, from ccd36c22 (0.6.0) to **db2319a0**. New test files were not reviewed.
 A verdict comes from reading the diff, unless it says that something was run.
 
 ## A bug behind a removed case
@@ -9,7 +9,8 @@ A verdict comes from reading the diff, unless it says that something was run.
 `AddedAttribute` had left `test_resume_without_a_change_of_an_earlier_step_is_refused`, and no list of changed tests said so.
 The old case fails on the new code: the resume trains **wrong weights**, where 0.6.0 refused it. The step reads the changed attribute through `vars(module)`.
 `module.__dict__` and a closure's reference to a non-persistent buffer have the same result, and 0.6.0 refused both too. A closure's reference to a dict is wrong in both versions.
-`_check_missed_changes` refuses only the reads that it has observed. The manual had described the case as a limit. The reviewer changed no product code.
+`_check_missed_changes` refused only the reads that it had observed. The manual had described the case as a limit. The reviewer changed no product code.
+Commit ace256b7 has [fixed it](stale-read-trials.md). The reviewer's script was run again, and all four programs are now refused. As a cost, a resume directly after a change is refused even if no step reads the attribute.
 
 ## Weaker, and restored
 
@@ -17,7 +18,7 @@ The old case fails on the new code: the resume trains **wrong weights**, where 0
 
 | Change | What was lost | Restored as |
 |---|---|---|
-| `test_attribute_trials.py` dropped `AddedAttribute` and the expected failure of `IntegerBesideCache` from the resumes | The bug above | Expected failure: `test_resume_without_a_change_that_is_read_through_an_alias_is_refused` |
+| `test_attribute_trials.py` dropped `AddedAttribute` and the expected failure of `IntegerBesideCache` from the resumes | The bug above | Passing since the fix, and stricter: `test_resume_without_a_change_that_is_read_through_an_alias_is_refused` |
 | The correct programs there resume after step 3 instead of step 2 | Six of the seven are refused after step 2. Only one synthetic case showed that. | One passing case and six expected failures: `test_correct_program_resumes_directly_after_its_first_change` |
 | The dynamic rotary table got other long steps and another kill step | The original workload is refused. | Expected failure: `test_resume_after_the_first_long_sequence_equals_the_plain_loop` |
 | The programs with a guard in a variable were deleted | These correct programs are now refused without a fault. | Expected failure: `test_guarded_assignment_resumes_at_every_step`. It passes with a declaration. |
@@ -30,6 +31,7 @@ The old case fails on the new code: the resume trains **wrong weights**, where 0
 | `test_cancelled_growth.py` also resets the lost group's connection | The silent loss. The old test fails only because the checkpoint is now released before its lease expires, after the transfer has ended. | Passing, with the silent loss and all other assertions |
 | `test_repeated_drains.py` forces its drains | That a new term confirms an unforced drain | Passing, in the simulator: `test_new_term_confirms_an_unforced_drain` |
 | `recording_worker.py` hid its hook from the probe in all cases | Only the injected mismatch needs that: without the wrapper, the three crash cases pass and the three others are rightly refused. | The crash cases use the plain hook. |
+| `test_loader_attributes.py`, new in this release, moved its cases from the dataset to the collator | A dataset's attributes are no longer reverted, since that corrupted caches of samples. No test showed the reopened case. | Expected failure: `test_assignment_of_a_hook_reaches_no_later_load_of_its_step` |
 
 ## The simulator and the checker
 
@@ -62,6 +64,8 @@ The old case fails on the new code: the resume trains **wrong weights**, where 0
 | `hide_variables` in `faulty_job.py` and `script_job.py` | Equal | These hooks inject faults from their own variables, which the probe must refuse. The faults are unchanged. |
 | The other rewritten attribute tests | Equal or stricter | Most programs are now refused without a fault. `ChangedMode`, `ChangedContainer`, `NewLargeTensor` and the lazy initialization were expected failures. The 16 incorrect programs were run with resumes after steps 1 to 3: only the aliases were wrong, apart from a random dropout that the plain loop cannot match. |
 | `test_collective_updates.py` kills the group before it reads the events | Equal | It removes a race between two reads, and the tolerance is unchanged. No list of changed tests had it. |
+| `test_shrink_confirmation.py` gives the mocked statuses after a shrink two groups | Equal | The mock had kept four, which now rightly counts as a later growth. The assertions are unchanged. |
+| `test_job_gets_the_results_of_the_step_and_not_of_its_trial` expects `is_warmup=False` in a trial that follows its step | Equal | That is the behaviour of a fix, and the comparison stays exact. |
 | DiLoCo's references, `use_distributed_sampler=False`, `gather_for_metrics`, the group without the best checkpoint, `zero_grad()` in `test_fixed_batch.py` | Equal | Each follows a required change, with the same tolerance. |
 | Renamed functions, new arguments, format numbers, streaming thresholds and the retry time in `test_chunks.py` | Equal | The assertions are unchanged. |
 
@@ -69,4 +73,4 @@ The old case fails on the new code: the resume trains **wrong weights**, where 0
 
 No numbered promise has changed. The limits for an unreachable store, for restored copies, for staggered drains and for Accelerate's `gather` are narrower.
 The limit for an erased disk after an unconfirmed departure is new, but 0.6.0 confirmed no departure's copies at all.
-The limit for undeclared state now claims a refusal of any module attribute that affects a later step, which the bug above contradicts.
+The limit for undeclared state now claims a refusal of a module attribute that affects a later step. The bug above contradicted that until its fix.

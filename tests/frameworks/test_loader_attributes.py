@@ -9,7 +9,7 @@ import torch
 import transformers
 from frameworks import test_lightning_scripts, test_trainer_scripts
 from frameworks.script_job import ScriptJob
-from jobs.known_issues import check_promise, mark_known_issue
+from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
 from torch.utils.data import DataLoader
 
 from epochfence.accelerate import Accelerator
@@ -160,3 +160,15 @@ def test_all_batches_of_a_list_have_the_same_value_of_a_closure(tmp_path):
     job = ScriptJob(tmp_path, list_lengths, batches_per_step=3)
     (lengths,) = job.run_groups(framework="accelerate", has_closure=True)
     check_promise(len(lengths) == STEP_COUNT, lengths)
+
+
+@parametrize_trigger("owner", "collator", "dataset", "a dataset may hold a cache of its samples")
+def test_assignment_of_a_hook_reaches_no_later_load_of_its_step(owner):
+    objects = {name: SimpleNamespace(length=1) for name in ("collator", "dataset")}
+    attributes = LoaderAttributes(objects["collator"], objects["dataset"])
+    with attributes.use_initial_values(is_first_batch=True):
+        pass
+    objects[owner].length = 2
+    with attributes.use_initial_values(is_first_batch=False):
+        length = objects[owner].length
+    check_promise(length == 1, length)
