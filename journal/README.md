@@ -455,6 +455,11 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [DiLoCo discarded changes of the local model](diloco-discarded-local-changes.md)
 - [DiLoCo lost its local state in aborts, in resumes and at its end](diloco-lost-local-state.md)
 - [DiLoCo refused a second stage with a new outer optimizer](diloco-stage-was-refused.md)
+- [DiLoCo's local file replaced the program's changes between two loops](diloco-file-replaced-later-changes.md)
+- [A held DiLoCo iterator reverted the changes after its `break`](diloco-break-reverted-later-changes.md)
+- [A moved DiLoCo job dropped its local state](diloco-move-dropped-local-state.md)
+- [A later DiLoCo stage was refused after a non-persistent buffer had changed](diloco-stage-refused-changed-buffer.md)
+- [DiLoCo's attribute trial blamed a cache for other batches](diloco-trial-blamed-cache.md)
 - [Each epoch's loader kept its workers](loader-workers-leaked.md)
 - [Each loop read a stream again from the start of its pass](stream-reread-per-loop.md)
 - [Each stream item retained a copy of its corpus](stream-items-retained-corpus.md)

@@ -2,6 +2,7 @@
 
 import copy
 import sys
+from contextlib import ExitStack
 from functools import partial
 
 import pytest
@@ -12,7 +13,7 @@ from torch_adapter.diloco_combination_worker import MasterWeightSGD
 
 from epochfence import ConfigurationError, StepRefusedError
 from epochfence.testing.cluster import Cluster
-from epochfence.torch import DiLoCo
+from epochfence.torch import DiLoCo, Replica
 
 LOCAL_STEP_COUNT = 2
 
@@ -227,6 +228,91 @@ def test_options_and_flags_that_change_between_loops_apply():
     program.assert_equal(expected.run_plain_loop(range(4, 8)))
 
 
+def change_inner_optimizer(program):
+    program.inner.param_groups[0]["lr"] = 0.001
+    program.inner.state.pop(program.trained[0], None)
+
+
+@pytest.mark.parametrize("break_index", [None, 5])
+@pytest.mark.parametrize("has_second_diloco", [False, True])
+def test_resume_applies_the_changes_between_two_loops_once(has_second_diloco, break_index):
+    batch_indexes = {}
+    for final_step in (0, 0, 8, 12):
+        program = Program()
+        with ExitStack() as resources:
+            resources.enter_context(program.create_diloco())
+            for step in program.diloco.iter_steps(12 if break_index else 4):
+                if break_index and step.index >= break_index:
+                    break
+                program.inner.param_groups[0]["lr"] = 0.0005
+                program.run_step(step.batch_index)
+            if not final_step:
+                continue
+            change_inner_optimizer(program)
+            if has_second_diloco:
+                resources.close()
+                resources.enter_context(program.create_diloco())
+            program.run_loop(final_step)
+        batch_indexes |= program.batch_indexes
+    program.batch_indexes = batch_indexes
+    expected = Program(partial(AdamW, lr=0.0005)).run_plain_loop(range(4))
+    change_inner_optimizer(expected)
+    program.assert_equal(expected.run_plain_loop(program.list_saved_batches()[-8:]))
+
+
+def test_stop_keeps_the_changes_between_two_loops_out_of_the_local_file():
+    batch_indexes = {}
+    for stop_index in (3, None):
+        program = Program()
+        with program.create_diloco() as diloco:
+            for step in diloco.iter_steps(12):
+                program.run_step(step.batch_index)
+                if step.index == stop_index:
+                    diloco.replica.request_stop()
+            change_inner_optimizer(program)
+            program.run_loop(14)
+        batch_indexes |= program.batch_indexes
+    program.batch_indexes = batch_indexes
+    saved_batches = program.list_saved_batches()
+    change_inner_optimizer(expected := Program().run_plain_loop(saved_batches[:12]))
+    program.assert_equal(expected.run_plain_loop(saved_batches[12:]))
+
+
+def test_resume_under_a_new_job_id_loads_the_local_state_of_the_same_step(monkeypatch):
+    """A move of the data directories gives the job such an id."""
+    program = Program()
+    with program.create_diloco() as diloco:
+        program.run_loop(4)
+        job_id = diloco.replica.job_id
+    monkeypatch.setattr(Replica, "job_id", f"{job_id}-r7")
+    program = Program()
+    with program.create_diloco():
+        program.run_loop(8)
+    program.assert_equal(Program().run_plain_loop(range(8)))
+
+
+@pytest.mark.parametrize("is_released", [False, True])
+@pytest.mark.parametrize("name", ["AdamW", "Prodigy", "Lookahead"])
+def test_changes_after_a_break_from_a_held_iterator_apply(name, is_released):
+    def change_program(program):
+        program.inner.param_groups[0]["lr"] = 0.1
+        program.model[0].requires_grad_(name != "AdamW")
+
+    create_inner = AdamW if name == "AdamW" else partial(create_library_optimizer, name)
+    program = Program(create_inner)
+    with program.create_diloco() as diloco:
+        for step in (steps := diloco.iter_steps(8)):
+            program.run_step(step.batch_index)
+            if step.index == 5:
+                break
+        change_program(program)
+        if is_released:
+            del steps
+        program.run_loop(8)
+    change_program(expected := Program(create_inner).run_plain_loop(range(4)))
+    program.assert_equal(expected.run_plain_loop(range(4, 8)))
+
+
 def test_resume_keeps_the_new_rate_and_the_references_to_param_groups():
     program = Program()
     with program.create_diloco():
@@ -271,6 +357,16 @@ def test_later_stage_continues_with_both_optimizers():
             parameter.grad, parameter.data = values - parameter.detach(), values
         expected.outer.step()
     program.assert_equal(expected)
+
+
+@pytest.mark.parametrize("options", [{}, {"derived_attributes": ["model.counts"]}])
+def test_later_stage_accepts_a_changed_non_persistent_buffer(options):
+    program = Program()
+    program.model.register_buffer("counts", torch.zeros(1, dtype=torch.int64), persistent=False)
+    for stage, final_step in {"first": 4, "second": 8}.items():
+        with program.create_diloco(stage=stage, **options):
+            program.run_loop(final_step, lambda _: program.model.counts.add_(1))
+    program.assert_equal(Program().run_plain_loop(range(8)))
 
 
 def test_every_fragment_has_every_batch_after_each_loop():
@@ -415,6 +511,22 @@ def test_cache_passes_its_trials_without_a_loss_of_local_state(fragments, option
             program.run_step(step.batch_index)
     assert bool(trial_count) != bool(options)
     program.assert_equal(Program().run_plain_loop(range(16)))
+
+
+def apply_cached_mask(module, _, outputs):
+    if module.cached_mask is None:
+        module.cached_mask = torch.ones(8, 4).tril()
+    return outputs * module.cached_mask
+
+
+def test_cache_is_accepted_if_the_batches_are_not_reproducible():
+    program = Program()
+    program.model.cached_mask = None
+    program.model.register_forward_hook(apply_cached_mask)
+    with program.create_diloco() as diloco:
+        for batch_index, _ in enumerate(diloco.iter_steps(16)):
+            program.run_step(batch_index)
+    assert max(program.batch_indexes) == 8
 
 
 def test_rate_in_the_state_replaces_an_inner_scheduler():

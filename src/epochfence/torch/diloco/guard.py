@@ -1,9 +1,12 @@
 """Applies the Replica's rules to the local model and the inner optimizers, which it never sees."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import AbstractContextManager, contextmanager
+from fnmatch import fnmatchcase
+from weakref import WeakKeyDictionary
 
 import xxhash
+from torch import Tensor, nn
 
 from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.torch.auxiliary.state import AuxiliaryState
@@ -14,6 +17,9 @@ from epochfence.torch.diloco.validation import INNER_SCHEDULER_MESSAGE, refuse_i
 from epochfence.torch.model.extra_state import ExtraState, compute_value_digest
 from epochfence.torch.optim.optimizers import Optimizers
 from epochfence.torch.tensors import read_array
+
+_initial_samples = WeakKeyDictionary[nn.Module, dict[str, Tensor]]()
+"""By model, its non-persistent buffers before this process's steps have changed them."""
 
 
 class _InnerSchedulerGuard(SchedulerGuard):
@@ -31,11 +37,19 @@ class LocalGuard:
         self._hooks: StepCallGuard | None = None
         self.record_values()
 
-    def describe_inputs(self, rank: int) -> dict[str, str]:
+    def describe_inputs(self, rank: int, derived_patterns: Collection[str]) -> dict[str, str]:
         """Return digests of what is not saved, and so must be equal in every group and run."""
+        samples = self._models.buffers.sample_non_persistent()
+        samples = _initial_samples.setdefault(
+            self._models.parameters.model, {name: each.clone() for name, each in samples.items()}
+        )
         values = {
             "local_extra_state": self._extra_state.digests,
-            "local_non_persistent_buffers": self._models.buffers.sample_non_persistent(),
+            "local_non_persistent_buffers": {
+                name: sample
+                for name, sample in samples.items()
+                if not any(fnmatchcase(f"model.{name}", each) for each in derived_patterns)
+            },
         }
         return {f"{k}_rank_{rank}": compute_value_digest(k, v) for k, v in values.items() if v}
 

@@ -45,22 +45,25 @@ class LocalFile:
             logger.warning("cannot write %s, so %s: %s", self._path, _CONSEQUENCE, error)
             self.delete_file()
 
-    def read_content(self, identity: object) -> dict[str, Any] | None:
-        """Return None unless the file is intact and has this `identity`."""
+    def read_content(self) -> dict[str, Any] | None:
+        """Return None unless the file is intact."""
         try:
             with zipfile.ZipFile(self._path) as archive:
                 if name := archive.testzip():
                     raise ValueError(f"entry {name!r} has a wrong checksum")
             with torch.serialization.safe_globals(_find_state_classes(self._path, self._packages)):
                 content: dict[str, Any] = torch.load(self._path, weights_only=True)
-            if (content["format"], content["identity"]) != (FORMAT_VERSION, identity):
-                raise ValueError("it is of another job, rollback, stage, rank or inner_optimizer")
+            if content["format"] != FORMAT_VERSION:
+                raise ValueError(f"its format is {content['format']}, expected {FORMAT_VERSION}")
         except FileNotFoundError:
             return None
         except Exception as error:  # A damaged archive raises errors of many types.
-            logger.warning("ignoring %s, so %s: %s", self._path, _CONSEQUENCE, error)
+            self.report_unused(error)
             return None
         return content
+
+    def report_unused(self, reason: object) -> None:
+        logger.warning("ignoring %s, so %s: %s", self._path, _CONSEQUENCE, reason)
 
     def delete_file(self) -> None:
         for path in (self._path, self._path.with_suffix(".tmp")):

@@ -39,6 +39,8 @@ class LocalLoop:
         """After a StepRefusedError, the next call continues with the wait that raised it."""
         synchronizer = self._synchronizer
         if not self._has_begun:
+            if isinstance(previous := synchronizer.loop, LocalLoop):  # A variable holds it.
+                previous.close()
             synchronizer.begin_loop(self)
             self._has_begun = True
         elif synchronizer.loop is not self:
@@ -51,7 +53,7 @@ class LocalLoop:
         if self._current is None:
             self._current, self._offset = next(self._outer_steps, None), 0
         if self._current is None:
-            synchronizer.end_loop(next_index=self._final_index + 1)
+            synchronizer.finish_loop(self._final_index)
             return None
         (step, batches), offset = self._current, self._offset
         if offset == 0:
@@ -64,6 +66,10 @@ class LocalLoop:
         return LocalStep(index, batch_index, step.is_warmup, step), batches[offset]
 
     def close(self) -> None:
-        """A `for` statement releases its iterator at `break`."""
-        if self._synchronizer.loop is self and not self._synchronizer.has_undecided_step:
-            self._synchronizer.end_loop(next_index=self._current[0].index if self._current else 0)
+        """A `for` statement releases its iterator at `break`, and a variable at any later time."""
+        if self._synchronizer.loop is not self or self._synchronizer.has_undecided_step:
+            return
+        if self._current:
+            self._synchronizer.break_loop(self._current[0].index)
+        else:
+            self._synchronizer.end_loop(next_index=0)

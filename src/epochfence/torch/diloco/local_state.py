@@ -1,12 +1,13 @@
 """Undoes the local steps of an outer step that the job has not saved with them."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
 import torch
 from torch import Tensor
 from torch.optim import Optimizer
-from torch.utils._pytree import tree_map_only
+from torch.utils._pytree import tree_leaves, tree_map_only
 
 from epochfence.protocol.records import NO_STEP
 from epochfence.torch.diloco.models import ModelPair
@@ -31,6 +32,15 @@ def _load_state_dict(optimizer: Optimizer, state_dict: dict[str, Any]) -> None:
                 state[key] = value.to(live.device)
 
 
+def _get_version(value: object) -> int:
+    return value._version if isinstance(value, Tensor) and not value.is_inference() else 0
+
+
+def _is_hyperparameter(value: object) -> bool:
+    """An integer or a flag in `param_groups` may be a wrapper's counter or the weights' mode."""
+    return any(isinstance(leaf, float | Tensor) for leaf in tree_leaves(value))
+
+
 class LocalState:
     """The local weights and the inner optimizers' state, as of this group's last saved step."""
 
@@ -49,6 +59,8 @@ class LocalState:
         self._program_texts: dict[tuple[int, str], str] = {}
         self._final_texts: dict[tuple[int, str], str] = {}
         """The options at the end of the last loop."""
+        self._stepped_options: dict[tuple[int, str], tuple[object, int]] = {}
+        """Each option and its version after the last inner step, or at the outer step's start."""
 
     def _list_weights(self) -> list[Tensor]:
         return self._models.list_local_shards() if self._has_weights else []
@@ -70,6 +82,40 @@ class LocalState:
         groups = self._list_groups()
         for (index, key), value in options.items():
             groups[index][key] = value
+
+    def _record_stepped_options(self, *_: object) -> None:
+        self._stepped_options = {k: (v, _get_version(v)) for k, v in self._read_options().items()}
+
+    @contextmanager
+    def observe_steps(self) -> Iterator[None]:
+        """An optimizer's own changes of `param_groups` are state, which a `break` must undo."""
+        hook = torch.compiler.disable(self._record_stepped_options)  # type: ignore[no-untyped-call]
+        with ExitStack() as handles:
+            for optimizer in self._optimizers:
+                if hasattr(optimizer, "_optimizer_step_post_hooks"):
+                    handles.enter_context(optimizer.register_step_post_hook(hook))
+            yield
+
+    def read_late_options(self) -> _Options:
+        """Return the hyperparameters that the program has assigned since the last inner step."""
+        options = {}
+        for key, value in self._read_options().items():
+            earlier, version = self._stepped_options.get(key, (None, 0))
+            is_assigned = value is not earlier or _get_version(value) != version
+            if is_assigned and _is_hyperparameter([value, earlier]):
+                options[key] = value.detach().clone() if isinstance(value, Tensor) else value
+        return options
+
+    @torch.no_grad()
+    def assign_options(self, options: _Options) -> None:
+        """A tensor keeps its identity, since the program may refer to it."""
+        groups = self._list_groups()
+        for (index, key), value in options.items():
+            live = groups[index].get(key)
+            if isinstance(live, Tensor) and getattr(value, "shape", None) == live.shape:
+                live.copy_(value)
+            else:
+                groups[index][key] = value
 
     def begin_loop(self) -> None:
         """Adopt what the program has changed in the inner optimizers since the last loop."""
@@ -118,6 +164,7 @@ class LocalState:
         is_continued = self.saved_step == step_index - 1 and self._has_weights
         self._models.load_global_values(() if is_continued else None)
         self._models.clear_local_gradients()
+        self._record_stepped_options()
         self._is_current = False
 
     def describe_layout(self) -> str:
@@ -161,19 +208,21 @@ class LocalState:
         self._write_options(options)
         return stored_options
 
+    def load_weights(self, content: dict[str, Any]) -> None:
+        """Load `content` without its optimizer state."""
+        self._restore_saved_state()
+        self._models.load_local_values(content["weights"])
+        self._saved.capture_state()
+        self.saved_step = content["step"]
+
     @torch.no_grad()
     def load_content(self, content: dict[str, Any]) -> None:
         """An option keeps this program's value if the earlier program had another one."""
         self._restore_saved_state()
-        groups = self._list_groups()
-        for (index, key), value in self._load_optimizers(content["optimizers"]).items():
-            if self._program_texts.get((index, key)) != content["program_texts"].get((index, key)):
-                continue
-            live = groups[index].get(key)
-            if isinstance(live, Tensor) and getattr(value, "shape", None) == live.shape:
-                live.copy_(value)
-            else:
-                groups[index][key] = value
+        options, texts = self._load_optimizers(content["optimizers"]), content["program_texts"]
+        self.assign_options(
+            {k: v for k, v in options.items() if self._program_texts.get(k) == texts.get(k)}
+        )
         for shard, weights in zip(self._list_weights(), content["weights"], strict=True):
             shard.copy_(weights)
         self._saved.capture_state()

@@ -5,8 +5,9 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 
 from epochfence.errors import StepRefusedError
-from epochfence.protocol.records import NO_STEP
+from epochfence.member.replica import MAX_STEP
 from epochfence.protocol.steps import SavedStep, Step
+from epochfence.torch.diloco.continuation import Continuation, StepOrigin
 from epochfence.torch.diloco.guard import LocalGuard
 from epochfence.torch.diloco.local_file import LocalFile
 from epochfence.torch.diloco.local_state import LocalState
@@ -18,7 +19,6 @@ from epochfence.torch.replica import Replica
 
 LOCAL_FLAGS_KEY = "has_local_requires_grad"
 """In the saved program values. Until 0.6.0, the global model had none of the local flags."""
-LOAD_TIMEOUT_SECONDS = 600.0
 
 
 @dataclass
@@ -28,6 +28,7 @@ class _Submission:
     """The parameters that the step synchronizes."""
     job_id: str | None
     is_saved: bool = False
+    checksum: str = ""
 
 
 class Synchronizer:
@@ -36,13 +37,12 @@ class Synchronizer:
         self._auxiliary = replica._state.auxiliary
         self._local = LocalState(models, inner)
         self._guard = LocalGuard(models, inner, self._auxiliary)
-        replica.declare_inputs(**self._guard.describe_inputs(settings.rank))
+        patterns = replica._derived_attributes
+        replica.declare_inputs(**self._guard.describe_inputs(settings.rank, patterns))
         replica._wrap_update = self._guard.check_update
         self._reductions = DeferredReductions(models.parameters.model, ExitStack())
-        self._file = LocalFile(settings.data_directory, set(map(type, inner.members)))
-        self._has_read_file = False
-        self._committed_job_id: str | None = None
-        """None until this process has seen one of its steps saved."""
+        file = LocalFile(settings.data_directory, set(map(type, inner.members)))
+        self._continuation = Continuation(replica, models.parameters, self._local, file)
         self._submission: _Submission | None = None
         """The outer step that the local model has finished, until its outcome is handled."""
         self._is_rolled_back = False
@@ -57,23 +57,21 @@ class Synchronizer:
     def open_state(self) -> Iterator[None]:
         """Enclose the open Replica, whose close decides the last step."""
         try:
-            with self._guard.observe_schedulers():
+            with self._guard.observe_schedulers(), self._local.observe_steps():
                 yield
         finally:
-            if self.loop is not None:
+            if self.loop is not None and self._submission is None:
+                self.break_loop(0)
+            elif self.loop is not None:
                 self.end_loop(next_index=0)
-            if self._committed_job_id and self._local.saved_step != NO_STEP:
-                header = {"identity": self._describe_identity(self._committed_job_id)}
-                self._local.write_content(lambda each: self._file.write_content(each | header))
-
-    def _describe_identity(self, job_id: str | None) -> str:
-        settings, stage = self._replica.settings, self._replica._core._stage
-        return repr((job_id, stage, settings.group, settings.rank, self._local.describe_layout()))
+                self._continuation.end_loop()
+            self._continuation.write_file()
 
     def record_saved_step(self, saved: SavedStep) -> None:
         if (submission := self._submission) and submission.step.index == saved.index:
             batch_index = saved.batch_indexes.get(self._replica.settings.group)
             submission.is_saved = batch_index == submission.step.batch_index
+            submission.checksum = saved.checksum
 
     def record_rollback(self) -> None:
         self._is_rolled_back = True
@@ -83,7 +81,7 @@ class Synchronizer:
         return self._submission is not None and not self._submission.is_saved
 
     def begin_loop(self, loop: object) -> None:
-        """If a variable still holds the previous iterator, its local steps are repeated."""
+        """If the previous loop has an undecided step, `loop` continues it."""
         if self.loop is None:
             with self._replica._refusal.record_errors():
                 self._guard.check_loop_start()
@@ -93,7 +91,25 @@ class Synchronizer:
                 self._first_index = 1
             self._program_flags = flags
             self._local.begin_loop()
+            self._continuation.begin_loop()
         self.loop = loop
+
+    def finish_loop(self, final_index: int) -> None:
+        """All ranks have exhausted their iterators, at `final_index` or because of a stop."""
+        core = self._replica._core
+        self._continuation.load_file(core._get_state_step(core._executor), is_required=False)
+        self.end_loop(next_index=final_index + 1)
+        self._continuation.end_loop()
+        if core._finished_step == MAX_STEP:  # The next loop would adopt the program's changes.
+            self._continuation.write_file()
+
+    def break_loop(self, step_index: int) -> None:
+        """Undo the local steps of `step_index`, but keep what the code after `break` may assign."""
+        options, flags = self._local.read_late_options(), self._models.read_flags(is_global=False)
+        self.end_loop(next_index=step_index)
+        self._continuation.end_loop()
+        self._local.assign_options(options)
+        self._models.write_flags(flags, is_global=False)
 
     def end_loop(self, *, next_index: int) -> None:
         """It runs no collective, so the next step compares the ranks' saved steps."""
@@ -113,9 +129,7 @@ class Synchronizer:
 
     def _commit_step(self, submission: _Submission) -> None:
         self._local.commit_step(submission.step.index, submission.names)
-        if self._committed_job_id is None:  # After a crash, its content could be of any age.
-            self._file.delete_file()
-        self._committed_job_id = submission.job_id
+        self._continuation.commit_step(StepOrigin(submission.job_id, submission.checksum))
 
     def _wait_for_outcome(self) -> None:
         try:
@@ -137,22 +151,11 @@ class Synchronizer:
             self._commit_step(submission)
         self._submission, self._is_rolled_back = None, False
 
-    def _load_file(self, step: Step) -> None:
-        """Continue from the previous process's exit, if all ranks have stored the same step."""
-        with self._replica.extend_deadline(LOAD_TIMEOUT_SECONDS):
-            content = self._file.read_content(self._describe_identity(self._replica.job_id))
-            index = content["step"] if content and content["step"] < step.index else NO_STEP
-            is_unequal = sum(reduce_maxima([index, -index], self._models.parameters.device))
-            if content and index != NO_STEP and not is_unequal:
-                self._local.load_content(content)
-
     def begin_step(self, step: Step) -> None:
         if self._submission and step.index > self._submission.step.index:
             self._wait_for_outcome()  # An aborted step may be retried with the same gradient.
         self._resolve_submission()
-        if not (self._has_read_file or step.is_warmup):
-            self._has_read_file = True
-            self._load_file(step)
+        self._continuation.load_file(step.index - 1, is_required=not step.is_warmup)
         self._local.begin_step(step.index)
         self._reductions.discard_gradients()
         self._load_flags(is_saved=step.index != self._first_index)
