@@ -1,8 +1,11 @@
 """A replay runs a step hook without the loop, so the loop's variables have other values."""
 
 import itertools
+import multiprocessing
 import os
+import queue
 import random
+import weakref
 from collections import deque
 from contextlib import suppress
 from dataclasses import dataclass
@@ -10,6 +13,8 @@ from dataclasses import dataclass
 import numpy as np
 import pytest
 import torch
+from jobs.known_issues import check_promise, mark_known_issue
+from jobs.support import hide_variables
 from torch_adapter.test_differential import Program
 from torch_adapter.test_replica import cluster  # noqa: F401
 
@@ -72,6 +77,14 @@ class DecayingHook(Program):
         self.progress, counter = Progress(), itertools.count()
         generators = np.random.default_rng(0), random.Random(0)
         epoch, model, optimizer = 0, self.model, self.optimizer
+        sampler = torch.utils.data.DistributedSampler(range(8), num_replicas=1, rank=0)
+        shared, raw = multiprocessing.Value("i"), multiprocessing.RawValue("i")
+        array, criterion = multiprocessing.Array("i", 1), torch.nn.MSELoss()
+        criterion.register_buffer("written", torch.zeros(()))
+        criterion.register_buffer("replaced", torch.zeros(()))
+        teacher, tensor = torch.nn.Linear(1, 1, bias=False), torch.zeros(())
+        scheduler = torch.optim.lr_scheduler.StepLR(torch.optim.SGD(teacher.parameters()), 1)
+        reference = weakref.ref(self)
 
         def assign_epoch(value):
             global global_epoch
@@ -79,6 +92,12 @@ class DecayingHook(Program):
             epoch = global_epoch = DecayingHook.class_epoch = self.progress.epoch = value
             self.epoch = model.epoch = model[1].epoch = optimizer.epoch = value
             os.environ["HOOK_EPOCH"] = str(value)
+            model[0].weight.epoch = tensor.epoch = shared.value = raw.value = array[0] = value
+            sampler.set_epoch(value)
+            criterion.written.fill_(value)
+            criterion.replaced = torch.tensor(value) if value else criterion.replaced
+            teacher.weight.data.fill_(value)
+            scheduler._last_lr = [value]
 
         read_value = {
             "closure": lambda: epoch,
@@ -90,6 +109,18 @@ class DecayingHook(Program):
             "child": lambda: model[1].epoch,
             "optimizer": lambda: optimizer.epoch,
             "environment": lambda: int(os.environ["HOOK_EPOCH"]),
+            "sampler": lambda: sampler.epoch,
+            "parameter": lambda: model[0].weight.epoch,
+            "group_parameter": lambda: optimizer.param_groups[0]["params"][0].epoch,
+            "tensor": lambda: tensor.epoch,
+            "shared_value": lambda: shared.value,
+            "shared_array": lambda: array[0],
+            "raw_value": lambda: raw.value,
+            "written_buffer": lambda: criterion.written,
+            "replaced_buffer": lambda: criterion.replaced,
+            "called_module": lambda: teacher(torch.ones(1)).item(),
+            "getter": lambda: scheduler.get_last_lr()[0],
+            "weak_reference": lambda: reference().epoch,
             "numpy": lambda: generators[0].random(),
             "python": lambda: generators[1].random(),
             "iterator": lambda: next(counter),
@@ -116,6 +147,17 @@ LOOP_VARIABLES = [
     "child",
     "optimizer",
     "environment",
+    "sampler",
+    "parameter",
+    "group_parameter",
+    "tensor",
+    "shared_value",
+    "shared_array",
+    "raw_value",
+    "written_buffer",
+    "replaced_buffer",
+    "called_module",
+    "getter",
 ]
 
 
@@ -136,6 +178,17 @@ def test_first_unreplayable_update_is_refused(tmp_path, monkeypatch, source, ste
     actual = DecayingHook(source).run_job(tmp_path, step_index - 1)  # It replays the saved steps.
     expected = DecayingHook(source).run_plain(step_index - 1)
     assert all(actual[name].equal(value) for name, value in expected.items())
+
+
+@mark_known_issue("a probe does not follow a weak reference")
+def test_hook_that_reads_through_a_weak_reference_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setenv("HOOK_EPOCH", "0")
+    is_refused = False
+    try:
+        DecayingHook("weak_reference").run_job(tmp_path, 5)
+    except ConfigurationError:
+        is_refused = True
+    check_promise(is_refused, "update 3 was saved, although no replay can repeat it")
 
 
 class RecentNormClipping(torch.optim.SGD):
@@ -181,3 +234,25 @@ def test_hook_that_fails_with_the_initial_values_is_refused(tmp_path):
     program.optimizer.register_step_post_hook(lambda *_: program.lines.append(program.losses[-1]))
     with pytest.raises(ConfigurationError, match="replay update 1, which raises IndexError"):
         program.run_job(tmp_path, 3)
+
+
+def test_probe_changes_nothing_that_other_processes_and_threads_use(tmp_path):
+    shared, batches, program = multiprocessing.Value("i"), queue.Queue(), Program()
+    worker_view = memoryview(shared.get_obj()).cast("B").cast("i")
+    observations = []
+    record_observation = hide_variables(
+        lambda *values: observations.append((*values, worker_view[0]))
+    )
+
+    def begin_step(index):
+        shared.value = index
+        batches.put(index)
+
+    program.begin_step = begin_step
+    program.optimizer.register_step_post_hook(
+        lambda *_: record_observation(shared.value, batches.qsize() > 0)
+    )
+    program.run_job(tmp_path, 2)
+    # Each update has a probe with the initial value, and two applications.
+    assert observations == [(value, True, i) for i in (1, 2) for value in (0, i, i)]
+    assert shared.value == 2
