@@ -17,6 +17,12 @@ from torch import Tensor, nn
 from xxhash import xxh3_64_hexdigest
 
 from epochfence.torch.checks.attribute_accesses import ACCESSES_KEY
+from epochfence.torch.checks.parameter_variables import (
+    GradientHookVariable,
+    ParameterAttributeVariable,
+    list_hook_names,
+    list_public_attributes,
+)
 from epochfence.torch.checks.variables import (
     MAX_COMPARED_BYTES,
     MAX_ITEM_COUNT,
@@ -76,7 +82,10 @@ def _get_package(value: object) -> str:
 
 
 class ModuleScanner:
-    """Covers attributes, non-persistent buffers and children, and the objects that they contain."""
+    """Covers attributes, non-persistent buffers and children, and the objects that they contain.
+
+    The path of a parameter stands for its gradient hooks and its attributes.
+    """
 
     def __init__(self, model: nn.Module, saved: SavedObjects) -> None:
         modules = {strip_wrappers(n): m for n, m in model.named_modules(prefix="model")}
@@ -92,11 +101,18 @@ class ModuleScanner:
             for name, module in self.modules.items()
             for namespace in _list_namespaces(module)
         ]
-        self.accept_values(
+        self._parameters = {
+            f"{name}.{key}": parameter
+            for name, module in self.modules.items()
+            for key, parameter in module._parameters.items()
+            if parameter is not None
+        }
+        paths = [
             f"{name}.{key}"
             for name, namespace in self._namespaces
             for key in _list_unsaved_keys(self.modules[name], namespace)
-        )
+        ]
+        self.accept_values([*paths, *self._parameters])
 
     def _find_entry(self, path: str) -> tuple[_Namespace, str, object] | None:
         name, _, key = path.rpartition(".")
@@ -142,6 +158,13 @@ class ModuleScanner:
                 contents.append((item, variable))
         return contents
 
+    def _record_parameter(
+        self, parameter: Tensor, variables: dict[int, Variable | None]
+    ) -> list[tuple[object, Variable]]:
+        owned = GradientHookVariable(parameter), ParameterAttributeVariable(parameter)
+        contents = self._record_contents(list_public_attributes(parameter), variables)
+        return [*contents, *((variable, variable) for variable in owned)]
+
     def accept_values(self, paths: Iterable[str]) -> None:
         """Make the current values of `paths` their initial ones."""
         variables: dict[int, Variable | None] = {}
@@ -153,6 +176,8 @@ class ModuleScanner:
                 self._contents[path] = self._record_contents(entry[2], variables)
                 if entry[1] == "_forward_hooks":
                     self._hooks[path] = _list_program_hooks(self.modules[path.rpartition(".")[0]])
+            elif path in self._parameters:
+                self._contents[path] = self._record_parameter(self._parameters[path], variables)
         # These columns let `find_dirty_paths` compare the bulk without a Python loop.
         self._columns = [*zip(*self._entries.values(), strict=True)] or [(), (), ()]
         self._lengths = [-1] * len(self._namespaces)
@@ -211,6 +236,8 @@ class ModuleScanner:
                     variables[id(item)] = variable.record_current()
             if entry:
                 self._record_contents(entry[2], variables)
+            elif path in self._parameters:
+                self._record_contents(list_public_attributes(self._parameters[path]), variables)
         return [*recorded, *filter(None, variables.values())]
 
     def is_resettable(self, path: str) -> bool:
@@ -229,6 +256,8 @@ class ModuleScanner:
 
     def has_mutable_value(self, path: str) -> bool:
         """A registry of hooks does not count, since every registration changes it."""
+        if path in self._parameters:
+            return bool(self._record_contents(list_public_attributes(self._parameters[path]), {}))
         entry = self._find_entry(path)
         if entry is None or "_hooks" in entry[1]:
             return False
@@ -256,5 +285,7 @@ class ModuleScanner:
     def compute_digest(self, path: str) -> str:
         """Equal values have equal digests in all processes."""
         value = entry[2] if (entry := self._find_entry(path)) else _MISSING
+        if (parameter := self._parameters.get(path)) is not None:
+            value = list_hook_names(parameter), list_public_attributes(parameter)
         objects = self._list_contents(value) or [value]
         return xxh3_64_hexdigest(repr([*map(self._describe_object, objects)]).encode())[:8]
