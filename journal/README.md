@@ -125,6 +125,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A changed attribute, mode, counter or generator was lost in a fault](stale-module-attributes.md)
 - [Trials after stale reads](stale-read-trials.md)
 - [A hook or an optimizer saved steps that no replay could repeat](unreplayable-updates.md)
+- [The probe of updates missed samplers, tensors' attributes, shared values and outside modules](probe-missed-variables.md)
+- [A resume lost a parameter's gradient hook or attribute](parameter-hooks-lost.md)
 - [DiLoCo](diloco.md)
 - [Differences that only some outer steps of DiLoCo have](diloco-extra-differences.md)
 - [Refusing the read instead of following the value](framework-declared-reads.md)
