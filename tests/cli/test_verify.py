@@ -109,8 +109,18 @@ with Replica(model, optimizer, scheduler, state={"values": values}) as replica:
     [
         ("values['count'] += 1", "unseeded", 0, "0 to 6 are identical"),
         ("model.temperature *= 0.9", "seeded", 9, "the uninterrupted job was refused"),
-        ("model.temperature *= 1 - 0.1 * (step.index == 2)", "seeded", 9, "is 0.9 in the job"),
-        ("model[1].training &= step.index != 2", "seeded", 9, "step 4 differs"),
+        (
+            "model.temperature *= 1 - 0.1 * (step.index == 2)",
+            "seeded",
+            9,
+            "changed model.temperature, which no restart restores, and step 3 reads it",
+        ),
+        (
+            "model[1].training &= step.index != 2",
+            "seeded",
+            9,
+            "changed model.1.training, which no restart restores, and step 3 reads it",
+        ),
         ("values['count'] = count", "unseeded", 9, "tensors: state['values']\n"),
     ],
 )

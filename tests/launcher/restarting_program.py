@@ -15,6 +15,7 @@ import numpy as np
 
 from epochfence import Replica
 from epochfence.healing.download import Download
+from epochfence.healing.exchange import Exchange
 from epochfence.state.layout import Layout
 from epochfence.state.shard import Shard
 
@@ -61,10 +62,26 @@ def damage_saved_copy(fault, rank):
         write_saved_copy({"bias": np.ones(100)}, OLD_STEP)
 
 
+def exclude_overwritten_chunks():
+    """Do not count a chunk that the source's next update overwrote during the send.
+
+    The learner requests it again. Corrupt chunks and failed requests are still counted.
+    """
+    receive_chunks = Exchange._receive_chunks
+
+    def receive_and_subtract(exchange, connection, indexes):
+        receive_chunks(exchange, connection, indexes)
+        overwritten = set(indexes).difference(exchange.verified, exchange.corrupt)
+        exchange.received_bytes -= sum(map(exchange._staging.manifest.get_chunk_bytes, overwritten))
+
+    Exchange._receive_chunks = receive_and_subtract
+
+
 def train(fault=None, steps=100_000, initial_fault=None):
     logging.basicConfig(level=logging.INFO)
     # A request that takes over 0.1 s may be duplicated, and its chunks would be counted twice.
     Download._find_overdue = lambda *_: []
+    exclude_overwritten_chunks()
     group, rank, group_size, restart_count = (
         int(os.environ[f"EPOCHFENCE_{name}"])
         for name in ("GROUP", "RANK", "GROUP_SIZE", "RESTART_COUNT")

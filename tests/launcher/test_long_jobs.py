@@ -190,7 +190,8 @@ def test_exports_and_restarts_continue_after_a_rollback(workspace):
         load_export(path, 0, state) for path in (first, last, final, workspace.directory / "single")
     ]
     assert [info.job_id for info in infos] == [parent.job_id, *[fork.job_id] * 3]
-    assert infos[2].batch_count > 1000
+    assert infos[2].skipped_batches == ((0, 1000),)
+    assert infos[2].batch_position.batch_count == 1000 + infos[2].batch_count > 1000
 
 
 def test_rollback_lists_checkpoints_and_needs_a_confirmation(workspace):

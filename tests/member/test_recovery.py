@@ -133,12 +133,14 @@ def force_outdated_history(job: Job) -> Status:
     job.remove_group(0)
     lost = job.wait_for_more_steps(40)
     job.kill(*job.get_members(1))
-    job.set_flag("compute", *job.get_members(0))
+    # A blocked replay prevents the admission of group 0, so the forced history gets no epoch.
+    job.set_flag("apply", *job.get_members(0))
     job.restart(job.services[0], wipe=True)
     job.start(*job.get_members(0))
     wait_for_reason(job, "waiting for group 1")
     assert send_recover(job, force=True).is_successful
-    job.wait_for_stall("below_minimum")  # The flag blocks the warm-up step.
+    job.wait_for_event("blocked", 0, group=0)
+    job.wait_for_stall("below_minimum")
     return lost
 
 
@@ -158,7 +160,7 @@ def test_restarted_service_keeps_the_forced_history(tmp_path):
         (forced,), (late,) = job.get_members(0), job.get_members(1)
         lost = force_outdated_history(job)
         job.kill(forced)
-        job.clear_flag("compute", forced)
+        job.clear_flag("apply", forced)
         job.set_trainer(forced, compute_seconds=0.5)
         job.start(forced)
         job.wait_for_groups([0])
