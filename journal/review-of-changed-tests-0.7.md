@@ -74,3 +74,14 @@ Commit ace256b7 has [fixed it](stale-read-trials.md). The reviewer's script was 
 No numbered promise has changed. The limits for an unreachable store, for restored copies, for staggered drains and for Accelerate's `gather` are narrower.
 The limit for an erased disk after an unconfirmed departure is new, but 0.6.0 confirmed no departure's copies at all.
 The limit for undeclared state now claims a refusal of a module attribute that affects a later step. The bug above contradicted that until its fix.
+
+## Changes after a CI run on a loaded machine (not yet reviewed)
+
+None of these changes touches the product.
+
+| Change | Reason | Evidence |
+| --- | --- | --- |
+| `test_exports_and_restarts_continue_after_a_rollback` requires `skipped_batches == ((0, 1000),)` and a `batch_position` of 1000 plus a positive `batch_count`, instead of `batch_count > 1000`. | Since 3e9cb519, an export's `batch_count` excludes skipped batches, as the changelog says. | The old assertion also failed outside CI. |
+| Two cases of `test_torch_verdict` require the refusal of step 3 with the attribute's name, instead of a refused resume and a difference in step 4. | The uninterrupted job is now refused in the first step that reads the attribute. The programs and the exit code are unchanged, and `test_verdict` still covers the two other verdicts. | Both cases also failed outside CI. |
+| `restarting_program.py` does not count chunks that the source reports as overwritten during the send. The expected byte counts stay exact. | The source keeps training, so a slow send can overlap its next update, and the learner requests those chunks again. Corrupt chunks and failed requests still count. | With one send delayed by 1 s, the count was one chunk too high without the change, and exact with it. The original failure, six chunks too high, left no log, so this cause is inferred for it. |
+| `force_outdated_history` in `test_recovery.py` blocks the replay of group 0 instead of its computation. The assertions are unchanged. | A stalled job admits a group without a warm-up, so the old flag did not prevent the epoch. The late group had to connect within 3 s of the force, and was otherwise rightly refused. | Under load, 2 of 6 runs failed before and 0 of 8 after. With the late group delayed by 6 s, the old test fails and the new one passes. |
