@@ -37,6 +37,8 @@ def run_configurations(workspace, *configurations):
         "EPOCHFENCE_QUORUM": quorum,
         "EPOCHFENCE_GROUP": 0,
         "EPOCHFENCE_DATA_DIR": "data",
+        # With one thread per core, OpenMP barriers make a step take minutes on a loaded machine.
+        "OMP_NUM_THREADS": 1,
     }
     command = (sys.executable, PROGRAM, CONFIG_OPTION, *configurations)
     program = workspace.start_program(*command, environment=environment)
