@@ -75,7 +75,7 @@ No numbered promise has changed. The limits for an unreachable store, for restor
 The limit for an erased disk after an unconfirmed departure is new, but 0.6.0 confirmed no departure's copies at all.
 The limit for undeclared state now claims a refusal of a module attribute that affects a later step. The bug above contradicted that until its fix.
 
-## Changes after a CI run on a loaded machine (not yet reviewed)
+## Changes after a CI run on a loaded machine
 
 None of these changes touches the product.
 
@@ -85,3 +85,20 @@ None of these changes touches the product.
 | Two cases of `test_torch_verdict` require the refusal of step 3 with the attribute's name, instead of a refused resume and a difference in step 4. | The uninterrupted job is now refused in the first step that reads the attribute. The programs and the exit code are unchanged, and `test_verdict` still covers the two other verdicts. | Both cases also failed outside CI. |
 | `restarting_program.py` does not count chunks that the source reports as overwritten during the send. The expected byte counts stay exact. | The source keeps training, so a slow send can overlap its next update, and the learner requests those chunks again. Corrupt chunks and failed requests still count. | With one send delayed by 1 s, the count was one chunk too high without the change, and exact with it. The original failure, six chunks too high, left no log, so this cause is inferred for it. |
 | `force_outdated_history` in `test_recovery.py` blocks the replay of group 0 instead of its computation. The assertions are unchanged. | A stalled job admits a group without a warm-up, so the old flag did not prevent the epoch. The late group had to connect within 3 s of the force, and was otherwise rightly refused. | Under load, 2 of 6 runs failed before and 0 of 8 after. With the late group delayed by 6 s, the old test fails and the new one passes. |
+
+## Verdicts on the changes after db2319a0
+
+A second model reviewer, who wrote none of the changes, read every modification in `tests`, `scenarios` and `src/epochfence/testing`
+from db2319a0 to **c03e029a**. No file was deleted or renamed, and new test files were not reviewed.
+The reviewer ran nothing, so the evidence in the table above is the authors' own.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `restarting_program.py`, for the byte counts in `test_saved_copies.py` | **Weaker**, narrowly | The old count wrongly rejected a legitimate retransmission and the expected values stay exact, but the new count excludes any number of chunks that fail verification under an overwritten trailer, so these tests no longer detect excessive retransmissions of that kind. |
+| `test_exports_and_restarts_continue_after_a_rollback` | Stricter | It keeps the bound of 1000 on the batch position, and also requires the exact skipped range and the exact relation between both counts. |
+| Two cases of `test_torch_verdict` | Stricter | The same programs must now be refused in step 3 with the attribute's name, and `test_verdict` still requires a refused resume and a differing step. |
+| `force_outdated_history` and its two tests in `test_recovery.py` | Equal | The old flag did not prevent the epoch as the tests assumed, and the new flag does so with a wait that confirms the block, while the kills, timeouts and assertions are unchanged. |
+| `test_refusals_initial_weights_and_export` sets `OMP_NUM_THREADS=1` | Equal | This changes the environment to make a loaded run pass, but the test injects no fault, and its configurations, expected results and timeout of 280 s are unchanged. |
+| `test_first_unreplayable_update_is_refused` | Stricter | It keeps all its cases and assertions, and requires a refusal for eleven more kinds of loop variable. |
+| The other changes in `test_hook_replay.py` and `test_diloco_rules.py` | Stricter | They only add tests, of which the one for weak references is an expected failure. |
+| `test_loader_attributes.py` | Stricter | It only adds a test, whose case for the dataset is an expected failure. |
