@@ -5,6 +5,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ## Measurements
 
+- [The state of the bug round for 0.7.0](bug-round-0.7.md)
 - [Where the time of the main job goes](time-of-the-main-job.md)
 
 ## Design decisions

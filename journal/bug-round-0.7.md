@@ -1,0 +1,90 @@
+# The state of the bug round for 0.7.0
+
+Rows are those of BUGS.md. "Fixed" includes a refusal that comes before the damage. Each bug's own entry has its cause, its test and its failed attempts.
+All testers and reviewers are models. A *tested* fix had a new tester for about 30 minutes, on a saturated machine.
+
+## After session 1
+
+`run.py loss guard wrong` passed 86 of 88 scripts on f4116702. The other two need ports, which pass. No controls were run.
+
+| Script | The port's change |
+|---|---|
+| `leads/stale-service-deletes-left-stripes` | `cordon --force`, since it leaves two holders |
+| `review/deterministic-mode-disables-trials` | It accepts the `ConfigurationError` about `model.mask` in its first run. |
+| `service/drain-marks-job-finished` | `drain --force` |
+| `uploads/running-service-resumes-deleted-upload` | `--run-id` on all commands. It still fails: stall-6 is open. |
+| The load's checker | With `audit_interval`, its `ledger` gradient must not depend on the group (`model.py:111`, `check_record.py:169`). |
+
+Formats: protocol 7, records 5, service log 11, store index 2, histories 5, exports 6 (only with skipped batches), output records 5, and DiLoCo's local state 1. The version is still 0.6.0, and no stored job of 0.7.0 exists yet.
+
+### Do these first
+
+1. **A possible hang.** `models_versus_ddp.py --interfaces numpy torch fsdp --sizes small --steps 60` timed out in 2 of 3 runs of 768ac06e on an idle machine, with idle CPUs, and in 0 of 3 of 0.6.0. Its output was lost. Three runs of f4116702 finished. The cause is unknown.
+2. **The second batch of fixes had no tester.** It is everything under "New finds" below, except the finds of `tester-core` and `tester-clients`. Every tester of the first batch found regressions.
+3. **Open regressions from 0.6.0**, each with an expected failure:
+   - A model that is saved just before a `break` can be one step old, if an attribute trial repeats that step.
+   - A correct cache or statistic is refused if the job stops before a trial has tested it. Guarded assignments need `derived_attributes=`.
+   - Streams that differ only by a tag share one order, unless they declare `has_common_seed = False`.
+   - SIGTERM to a service without a standby, in an outage of the store, stalls the job until the store returns.
+4. Run the corpus of undeclared state again. It ran before the last four changes of those checks.
+
+### Rows
+
+| Row | State | What is open | Cost | Tester |
+|---|---|---|---|---|
+| test-1 | Fixed: the watchdog, and a test's OpenMP threads | The torchtitan timeout was reproduced only up to 61 s. | | |
+| loss-1 | Fixed | Forced drains, signals and the pool's own moves do not wait for copies. | A drain waits for its copies. | Tested, without erasing disks |
+| loss-2 | Fixed | | Containers on one node keep three copies. | One regression, fixed |
+| loss-3, 13, 14 | Fixed | Block copies and `cp -a` over existing files keep the id (K126). | A moved job gets a new id. Copies of which one is old need a force. | Not run by the tester |
+| loss-4 | Mostly fixed | Values behind weak references, proxies and library internals | 0.39 ms per update with a hook and 400 parameters | One more loss, mostly fixed |
+| loss-5 to 8 | Fixed | A new URL or an emptied store gets the upload but no seal, so `run` exits with 1. A last upload gives up after 60 s of failures. | A signalled service waits for one upload. | One more loss, fixed; one stall, open |
+| loss-9 | Mostly fixed | A pool without a store whose old machines all return late; an absent mount that is the URL's parent | Empty disks need the run id. | Tested without pools |
+| loss-10, 11 | Fixed | An abandoned export can keep its name just after a restore. | | Two regressions, fixed |
+| loss-12 | Mostly fixed | A restored index; `--no-witness` with an unreachable store | Two requests per upload | Tested |
+| wrong-1 | Fixed | A NumPy program without a launcher must pass `start_id`. | | Read, and under the random load |
+| wrong-2 | Fixed | | One batch per admission, with audits | Tested |
+| wrong-3 | Partly fixed: K69 | K70 and K38 give errors, but skip their code. K78's prototype failed. K134, K135 and K139 were only analysed. A late group in a named stage, or across launchers, exits with 8. | A close waits up to 10 minutes for a restart. | Two finds, fixed |
+| wrong-4 | Only `merge_wide` is fixed | K14, K16, K33, K125 and the norm on Arm: **not tried** | | |
+| wrong-5 | Only the checker is fixed | The status: **not tried** | | |
+| wrong-6 | Mostly fixed | The regressions above; a counter with a threshold after a restart; a gradient hook with another closure | Two warm-ups per job. About 1.3 ms per step for 423 modules and 300 parameters, against 0.3 ms. An undeclared attribute that each step reads and changes doubles the computation. | Three finds and one of the review, mostly fixed |
+| wrong-7, 8 | Fixed | Stages that are separate commands only warn. Clipping after a list is refused, as documented. | Up to one small all-reduce per step | Four finds, fixed |
+| wrong-9 | Mostly fixed, with K12 | K11 after the first window; partitions that are drawn in later passes; tagged streams | A stored job whose streams overlapped needs `override_inputs`. | Three finds, fixed by undoing a part |
+| wrong-10 | Fixed, except K13 | A kill resets the inner optimizer, and fragments drop local steps. | 6 to 15 ms per synchronization of 52 to 66 ms | Five finds, fixed |
+| wrong-11 | Mostly fixed | K18 (no attempt built), K137 (two attempts failed), K141 after a `break`, K140 through `gather_for_metrics` | `gather` and `reduce` in evaluations need a declaration. | Three regressions, fixed |
+| wrong-12 | Fixed | | | None |
+| guard-1 | Fixed | | | Only read |
+| guard-2 | K117 is fixed, and K116 narrowed | K118 has an impossibility argument. K40 was not tried. | 49 ms per process with a token | Only read |
+| program-1 | Both scripts pass | The two mismatches with CUDA | | None |
+| stall-4 | Only `uncordon-keeps-audit-verdict` is fixed | | | |
+| limit, the rest of stall and program, test-2 to 4 | Open | About 50 rows of the known issues have no expected failure (§), among them limit-3, program-2, K5, K7 and K33. Most new workarounds there were not run. | | |
+| No safe fix is known | Not checked | K7 and K127 to K130 still need their attempts. | | |
+
+On an idle machine, the small transformer's step took 38.5 to 47.4 ms in three runs of 0.6.0, and 38.9 to 54.9 ms in four runs of this code. With FSDP2 it took 95 to 100 ms and 89 to 115 ms,
+and with NumPy 22 ms and 15 to 21 ms. Only one of the four alternated with 0.6.0. The other costs were timed on a loaded machine, or follow from the code.
+
+### New finds
+
+| Tester | Code | Finds | State |
+|---|---|---|---|
+| `tester-core` | 0.6.0 | 5 wrong results and 2 stalls. Its 26 random jobs, with 2,241 steps and 617 faults, lost no step. | Fixed. A native fork still reads zero gradients, and metrics from 1e100 on are infinite. |
+| `tester-clients` | 0.6.0 | 8 wrong results and a lost output | 7 are fixed. **Open:** a reset of a `"sum"` buffer (not tried), and a step hook that changes the dataset or a global. |
+| `tester-operator` | 0.6.0 | A loss, 3 wrong results and 3 stalls | Fixed, except a rollback into a reopened Replica of the same stage. |
+| `tester-adapter` | wrong-7 to 9 | 7, nearly all regressions | Fixed; see wrong-9. |
+| `tester-store` | loss-5 to 12 | A loss, and 4 others, of which 3 were regressions | Fixed, except the stall in an outage. |
+| `tester-drains` | loss-1, wrong-1 to 3 | 3, of which 2 were regressions. Of 20 random jobs none broke a safety check; two failed by the harness. | Fixed. Seed 213 stalled for 65 s, which is not diagnosed. |
+| `tester-state` | loss-4, wrong-6 | A loss, 2 wrong results and a refusal, of which 2 were regressions | Mostly fixed; see those rows. |
+| `tester-frameworks` | wrong-10, 11 | 7 regressions | Fixed, except changes under a held iterator. |
+
+The [review of changed tests](review-of-changed-tests-0.7.md) restored 14 weakened checks, of which 7 are expected failures. Two changes stay weaker: the simulated operator forces when all disks are copies
+and one is old, and `test_saved_copies.py` ignores any number of overwritten chunks. The simulator's new invariants were written after their rules, and R4, R5 and the run id have only scenarios.
+
+### Leads that nobody has run
+
+- A drained group that a supervisor restarts during the wait may count among the three copies. A cordon between two stages skips both refusals.
+- `find_start_id` needs a process group with a store, which the `mpi` backend may lack.
+- After two moves, a restored first backup may get a lower id than the abandoned history, by which exports sort.
+- `export --apply-update` with tied arrays; a state of `np.recarray`; misspelled names in `weighted`; an adopted `group_sum` that only one group has computed.
+- A collator whose list and number a step changes together is reverted by half.
+- With launchers, the simulator trusts disks after a power loss (`Job.start_member`).
+
+The GPU machine could not be started in two tries, so `tests/device/run_on_gpu.sh` has still not run. It needs about 27 MB of wheels, and the locally built `pyaegis`. No cluster was used.
