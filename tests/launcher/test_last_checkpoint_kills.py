@@ -5,8 +5,11 @@ import signal
 import sys
 
 import pytest
+from jobs.support import wait_for_result
 
 from epochfence.checkpoint.file import read_export
+from epochfence.protocol.records import parse_addresses
+from epochfence.transport.client import fetch_status
 
 SCRIPT = """
 import os, signal, sys
@@ -41,6 +44,15 @@ from epochfence import Replica
 from epochfence.storage import DiskStore
 
 is_first_start = os.environ["EPOCHFENCE_RESTART_COUNT"] == "0"
+write_file = DiskStore._write_checkpoint_file
+
+def write_only_step_zero(store, pin, step, *arguments):
+    while step > 0:
+        signal.pause()
+    write_file(store, pin, step, *arguments)
+
+if is_first_start and "block-checkpoint" in sys.argv:
+    DiskStore._write_checkpoint_file = write_only_step_zero
 with Replica({"weights": np.zeros(4)}, lambda *_: None) as replica:
     for final_step in (5, 10):
         for step in replica.iter_steps(final_step):
@@ -113,6 +125,22 @@ def test_kill_between_a_stop_and_the_close_trains_no_further(workspace, run_end)
     program = (sys.executable, "-c", EARLY_END_SCRIPT, run_end, "wait-before-close")
     launcher = workspace.start_command("run", "--groups=1", "--data-dir=data", "--", *program)
     launcher.wait_for_matches("stopping the job")
-    os.kill(int(launcher.wait_for_matches(r"waiting in process (\d+)\n")[0]), signal.SIGKILL)
+    pid = int(launcher.wait_for_matches(r"waiting in process (\d+)\n")[0])
+    if run_end == "stop-in-last-step":  # The next test kills it during that checkpoint.
+        step = int(launcher.wait_for_matches(r"the job stops at saved step (\d+)")[0])
+        addresses = parse_addresses(launcher.wait_for_address())
+        wait_for_result(lambda: fetch_status(addresses).checkpoint_step == step, "the checkpoint")
+    os.kill(pid, signal.SIGKILL)
     assert launcher.wait_for_exit() == 8
     assert launcher.wait_for_matches(r"loop ended at (\d+)") == ["5"]
+
+
+def test_restart_for_the_checkpoint_of_a_stop_trains_no_further(workspace):
+    arguments = ("stop-in-last-step", "wait-before-close", "block-checkpoint")
+    program = (sys.executable, "-c", EARLY_END_SCRIPT, *arguments)
+    launcher = workspace.start_command("run", "--groups=1", "--data-dir=data", "--", *program)
+    (step,) = launcher.wait_for_matches(r"the job stops at saved step (\d+)")
+    os.kill(int(launcher.wait_for_matches(r"waiting in process (\d+)\n")[0]), signal.SIGKILL)
+    assert launcher.wait_for_exit() == 0
+    assert "restarting, since the last step has no checkpoint" in launcher.stderr
+    assert launcher.wait_for_matches(r"the job finished at saved step (\d+)") == [step]
