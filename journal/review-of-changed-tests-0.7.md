@@ -102,3 +102,9 @@ The reviewer ran nothing, so the evidence in the table above is the authors' own
 | `test_first_unreplayable_update_is_refused` | Stricter | It keeps all its cases and assertions, and requires a refusal for eleven more kinds of loop variable. |
 | The other changes in `test_hook_replay.py` and `test_diloco_rules.py` | Stricter | They only add tests, of which the one for weak references is an expected failure. |
 | `test_loader_attributes.py` | Stricter | It only adds a test, whose case for the dataset is an expected failure. |
+
+## Verdict on fef04789
+
+A model reviewer, who read the change and the CI log and ran nothing, finds the product right in the failure of `test_kill_between_a_stop_and_the_close_trains_no_further[stop-in-last-step]`: the kill preceded the checkpoint of the stop, the launcher restarted the group once for it, and the job finished at the same saved step 4, so the old test was wrong to require exit code 8 on both sides of that race.
+The two tests together are **equal** in strictness to the old one, since a kill after the checkpoint keeps both assertions, and a kill before it is now forced and requires the restart, exit code 0 and an unchanged saved step in place of the ban on a second loop.
+The new test does not assert that the restart writes the checkpoint, and exit code 8 in `docs/commands.md` ("has failed after" the last step) does not mention this exception.
