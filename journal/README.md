@@ -582,6 +582,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### Other
 
+- [A test of relayed repairs raced with a timeout](relay-test-raced-with-a-timeout.md)
 - [A URL became a local directory](urls-as-paths.md)
 - [A change next to `break` was dropped](change-at-break-dropped.md)
 - [A checksum that all groups acknowledged was replaced](confirmed-checksum-replaced.md)

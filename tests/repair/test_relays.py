@@ -18,6 +18,9 @@ SIZE, LOST_GROUP = 30_000, 4
 @pytest.fixture
 def repair_reduce(serve_results, monkeypatch):
     monkeypatch.setattr(collective, "MAX_FULL_REPAIR_GROUPS", 0)
+    # All members share one interpreter, and a late inventory would count as a lost result.
+    for name in ("INVENTORY_TIMEOUT_SECONDS", "SILENCE_TIMEOUT_SECONDS"):
+        monkeypatch.setattr(f"epochfence.repair.download.{name}", 60)
     add_frame = SendQueue.add_frame
 
     def interrupt_and_repair(group_count, copy_count):
