@@ -108,3 +108,9 @@ The reviewer ran nothing, so the evidence in the table above is the authors' own
 A model reviewer, who read the change and the CI log and ran nothing, finds the product right in the failure of `test_kill_between_a_stop_and_the_close_trains_no_further[stop-in-last-step]`: the kill preceded the checkpoint of the stop, the launcher restarted the group once for it, and the job finished at the same saved step 4, so the old test was wrong to require exit code 8 on both sides of that race.
 The two tests together are **equal** in strictness to the old one, since a kill after the checkpoint keeps both assertions, and a kill before it is now forced and requires the restart, exit code 0 and an unchanged saved step in place of the ban on a second loop.
 The new test does not assert that the restart writes the checkpoint, and exit code 8 in `docs/commands.md` ("has failed after" the last step) does not mention this exception.
+
+## Verdict on 1f4b60c9
+
+A model reviewer, who read the change and ran nothing, finds the tests in `tests/repair/test_relays.py` wrong only in assuming that ten members in one loaded interpreter deliver their inventories within 1 s, while their assertion exposed real product behavior: `_run_round` sets `is_result_lost` for an inventory that is merely late.
+The tests are now **weaker** and the change does not meet the rule, since it keeps the assertions but raises `INVENTORY_TIMEOUT_SECONDS` from 1 s and `SILENCE_TIMEOUT_SECONDS` from 2 s to 60 s, so a relayed repair whose sources stall for many seconds passes, and the reported failure justifies only the first override.
+Other tests in `test_download.py` use the default values with at most three sources, but the reviewer found none that requires either timeout to expire (`test_silent_source_does_not_prevent_the_repair` proceeds after `LATE_INVENTORY_SECONDS`, and the second-failure test in `test_interrupted_reduce.py` kills its paused source), so either the system should distinguish a late inventory from a lost result, or the override should be limited to the inventory timeout and accompanied by tests of a relay with a delayed source and a silent source at the default values.
