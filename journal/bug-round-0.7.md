@@ -89,6 +89,7 @@ and one is old, and `test_saved_copies.py` ignores any number of overwritten chu
 - A collator whose list and number a step changes together is reverted by half.
 - A program that calls `request_stop()` between two loops, and is killed before its close, is not restarted for its last checkpoint (seen in 12 of 12 runs). `run` exits with 8.
 - The row of exit code 8 in docs/commands.md omits that a group which is restarted for its last checkpoint can end with 0.
+- A repair takes a late inventory for a lost result (expected failure in `tests/repair/test_relays.py`). It belongs with limit-9.
 - With launchers, the simulator trusts disks after a power loss (`Job.start_member`).
 
 The GPU machine could not be started in two tries, so `tests/device/run_on_gpu.sh` has still not run. It needs about 27 MB of wheels, and the locally built `pyaegis`. No cluster was used.

@@ -4,4 +4,7 @@
 
 **Cause.** Ten members and their servers share one interpreter in that test, and an inventory that takes over 1 s counts as a lost result. With 0.02 s, both cases fail at the same assertion.
 
-**Change.** The fixture sets the timeouts for inventories and for silence to 60 s, since these tests check which members hold a result. Their assertions are unchanged. 24 of 24 runs then passed under more load.
+**Change.** The fixture sets the timeout for inventories to 60 s, since these tests check which members hold a result. Their assertions are unchanged.
+
+The review called a first form weaker, which also raised the timeout for silence, and hid that the product takes a late inventory for a lost result. That override is gone,
+and `test_late_inventory_is_no_lost_result` shows the open bug at the default timeout. This second form was not reviewed again.

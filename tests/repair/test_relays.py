@@ -1,15 +1,17 @@
 """Repairs of a two-level all-reduce whose members ask only their neighbors."""
 
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import numpy as np
 import pytest
 from collective.cluster import Cluster, Round, wait_until
+from jobs.known_issues import check_promise, mark_known_issue
 
 from epochfence.collective import Topology, Tuning, collective
 from epochfence.collective.send_queue import Priority, SendQueue
-from epochfence.repair.download import ResultDownload
+from epochfence.repair.download import INVENTORY_TIMEOUT_SECONDS, ResultDownload
 from epochfence.repair.server import AttemptKey, Results
 
 SIZE, LOST_GROUP = 30_000, 4
@@ -19,8 +21,7 @@ SIZE, LOST_GROUP = 30_000, 4
 def repair_reduce(serve_results, monkeypatch):
     monkeypatch.setattr(collective, "MAX_FULL_REPAIR_GROUPS", 0)
     # All members share one interpreter, and a late inventory would count as a lost result.
-    for name in ("INVENTORY_TIMEOUT_SECONDS", "SILENCE_TIMEOUT_SECONDS"):
-        monkeypatch.setattr(f"epochfence.repair.download.{name}", 60)
+    monkeypatch.setattr("epochfence.repair.download.INVENTORY_TIMEOUT_SECONDS", 60)
     add_frame = SendQueue.add_frame
 
     def interrupt_and_repair(group_count, copy_count):
@@ -75,3 +76,19 @@ def test_all_survivors_repair_once_each_result_has_a_copy(repair_reduce, group_c
 def test_column_of_the_lost_group_reports_its_uncopied_results(repair_reduce):
     _, downloads = repair_reduce(9, copy_count=1)
     assert [group for group, download in downloads.items() if download.is_result_lost] == [1, 7]
+
+
+@mark_known_issue("an inventory that exceeds its timeout counts as empty")
+def test_late_inventory_is_no_lost_result(repair_reduce, monkeypatch):
+    timeout = INVENTORY_TIMEOUT_SECONDS
+    monkeypatch.setattr("epochfence.repair.download.INVENTORY_TIMEOUT_SECONDS", timeout)
+    has_ended = threading.Event()
+
+    def connect_late(download, address):
+        has_ended.wait(60)
+        raise TimeoutError(address)
+
+    monkeypatch.setattr(ResultDownload, "_connect_source", connect_late)
+    _, downloads = repair_reduce(9, copy_count=2)
+    has_ended.set()
+    check_promise(not any(download.is_result_lost for download in downloads.values()))
