@@ -63,6 +63,10 @@ service listened. It now waits for the same text in the status.
 **Rollbacks of framework scripts.** The retention depends on time, and the nine target steps took under half of its interval. After a slow start, none
 of them was retained, so the rollback never began. Those steps now last long enough for each second checkpoint among them to be due.
 
+**The clamp of a learner's window.** CI saw 129,024 instead of 200,000 in `test_clamp_is_restored_several_times_per_window`, and a loop saw one failure in 3,871 runs.
+That value is 63/64 of the default receive buffer, so the kernel had recomputed the clamp between the product's `setsockopt` and the test's `getsockopt`, presumably for an arriving packet. No program can prevent that,
+and the product restores the clamp after its next read. The test now requires that call after every read, and compares the kernel's value once no further packet can arrive. It fails without the call.
+
 **Open: `test_error_does_not_grow_with_the_group_count`.** With 37 members in one process, it takes 0.5 s, or over 10 s while about 250 threads
 connect on one CPU. It exceeded its 60 s once, on a loaded machine. A longer switch interval or challenge timeout did not help. The test is unchanged.
 

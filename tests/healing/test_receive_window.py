@@ -9,6 +9,21 @@ from epochfence.transport.sockets import TCP_WINDOW_CLAMP
 WINDOW_BYTES = 200_000
 
 
+class RecordingSocket(socket.socket):
+    """An arriving packet can reset the kernel's clamp at any time, so this records the calls."""
+
+    clamp_since_read = None
+
+    def recvmsg_into(self, *arguments):
+        self.clamp_since_read = None
+        return super().recvmsg_into(*arguments)
+
+    def setsockopt(self, level, option, value):
+        super().setsockopt(level, option, value)
+        if (level, option) == (socket.IPPROTO_TCP, TCP_WINDOW_CLAMP):
+            self.clamp_since_read = value
+
+
 def test_clamp_is_restored_several_times_per_window():
     payload = bytes(range(256)) * 16_384
     received = memoryview(bytearray(len(payload)))
@@ -18,7 +33,7 @@ def test_clamp_is_restored_several_times_per_window():
         ThreadPoolExecutor(1) as executor,
         socket.create_server(("127.0.0.1", 0)) as listener,
         socket.create_connection(listener.getsockname()) as sender,
-        listener.accept()[0] as receiver,
+        RecordingSocket(fileno=listener.accept()[0].detach()) as receiver,
     ):
         window.add_connection(receiver)
         executor.submit(sender.sendall, payload)
@@ -26,6 +41,8 @@ def test_clamp_is_restored_several_times_per_window():
         while unfilled:
             byte_count = window.receive_buffers(receiver, [unfilled[:1000], unfilled[1000:]])
             assert byte_count < WINDOW_BYTES / 4
-            assert receiver.getsockopt(socket.IPPROTO_TCP, TCP_WINDOW_CLAMP) == WINDOW_BYTES
+            assert receiver.clamp_since_read == WINDOW_BYTES
             unfilled = unfilled[byte_count:]
+        # No further packet arrives, so the kernel has kept the last value.
+        assert receiver.getsockopt(socket.IPPROTO_TCP, TCP_WINDOW_CLAMP) == WINDOW_BYTES
     assert received == payload
