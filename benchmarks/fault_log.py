@@ -12,6 +12,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Collection
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -38,6 +39,21 @@ def check_kernel() -> None:
         raise SystemExit(f"the fault log needs Linux 6.15 for exit codes: {error}") from error
     finally:
         os.close(pidfd)
+
+
+def list_descendants(pid: int) -> list[int]:
+    pids = [pid]
+    with suppress(OSError):
+        for path in Path(f"/proc/{pid}/task").glob("*/children"):
+            with suppress(OSError):
+                pids += (p for c in path.read_text().split() for p in list_descendants(int(c)))
+    return pids
+
+
+def signal_processes(pids: Collection[int], number: int) -> None:
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)
 
 
 class Process(NamedTuple):
@@ -117,6 +133,18 @@ class FaultLogWriter:
         with self._lock:
             groups = {each.group for pid, each in self._processes.items() if pid in pids}
         return sorted(group for group in groups if group is not None)
+
+    def list_member_pids(self, groups: Collection[int]) -> list[int]:
+        with self._lock:
+            return [pid for pid, each in self._processes.items() if each.group in groups]
+
+    def kill_processes(self, pids: Collection[int]) -> None:
+        """All stop first, so that none reacts to the end of another."""
+        signal_processes(pids, signal.SIGSTOP)
+        try:
+            self.record_kills(pids)
+        finally:
+            signal_processes(pids, signal.SIGKILL)
 
     def record_kills(self, pids: Collection[int]) -> None:
         """Call this between SIGSTOP and SIGKILL. A target's fault ends with its next start."""

@@ -5,7 +5,6 @@ import os
 import re
 import secrets
 import shutil
-import signal
 import subprocess
 import sys
 import time
@@ -15,7 +14,7 @@ from pathlib import Path
 
 import limited_links
 import msgspec
-from fault_log import FaultLogWriter
+from fault_log import FaultLogWriter, list_descendants
 
 from epochfence.errors import RefusedError
 from epochfence.protocol.records import Address, parse_address
@@ -27,21 +26,6 @@ from epochfence.transport.credentials import Credentials
 SERVICE = Address(limited_links.BRIDGE_HOST, 29510)
 RUN_ID = "pool"
 RACK_SIZE = 8
-
-
-def list_descendants(pid: int) -> list[int]:
-    pids = [pid]
-    with suppress(OSError):
-        for path in Path(f"/proc/{pid}/task").glob("*/children"):
-            with suppress(OSError):
-                pids += (p for c in path.read_text().split() for p in list_descendants(int(c)))
-    return pids
-
-
-def signal_processes(pids: list[int], number: int) -> None:
-    for pid in pids:
-        with suppress(ProcessLookupError):
-            os.kill(pid, number)
 
 
 class PoolTestbed:
@@ -58,14 +42,6 @@ class PoolTestbed:
         (directory / "workload.json").write_bytes(msgspec.json.encode(workload))
         limited_links.create_hosts(machine_count)
         self.fault_log = FaultLogWriter(self.history)
-
-    def _kill_processes(self, pids: list[int]) -> None:
-        """All stop first, so that none reacts to the end of another."""
-        signal_processes(pids, signal.SIGSTOP)
-        try:
-            self.fault_log.record_kills(pids)
-        finally:
-            signal_processes(pids, signal.SIGKILL)
 
     def _start_process(
         self, name: str, prefix: list[str], *arguments: str
@@ -104,7 +80,7 @@ class PoolTestbed:
         victims = list(processes.values())
         if includes_service and self._service:
             victims, self._service = [*victims, self._service], None
-        self._kill_processes(
+        self.fault_log.kill_processes(
             [p for each in victims if each.poll() is None for p in list_descendants(each.pid)]
         )
         for process in victims:
@@ -119,7 +95,7 @@ class PoolTestbed:
                 if Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")[2:3] == [
                     b"epochfence.testing.chaos.worker"
                 ]:
-                    self._kill_processes([pid])
+                    self.fault_log.kill_processes([pid])
 
     def list_groups(self, index: int) -> list[int]:
         return self.fault_log.list_groups(list_descendants(self.launchers[index].pid))

@@ -10,18 +10,18 @@ On many machines, give every machine the same options and EPOCHFENCE_TOKEN, and 
 
 Each member machine runs `epochfence run`, and derives the same schedule from the seed and the
 service's uptime. A crash kills all ranks of a group, which the launcher restarts. Unless its phase
-ends in `:process`, it also erases their disks and saved copies. Afterwards, copy each machine's
-DIRECTORY into a subdirectory of one directory and run `report` on it. It checks the history, prints
-JSON, and exits with 1 if a promise is violated. `timeline` prints where the time of the start and
-of the fault-free steps went, with the limit if machine_limits.py has run with the same DIRECTORY.
+ends in `:process`, it also erases their disks and saved copies. The phase `90:power:2` kills every
+process, but keeps the page cache. All machines return after 5 s, and the last 2 only after 90 s.
+
+Afterwards, copy each machine's DIRECTORY into a subdirectory of one directory and run `report` on
+it. It checks the history, prints JSON, and exits with 1 if a promise is violated. `timeline` prints
+where the time of the start, the fault-free steps and the resumes went, with the limit if
+machine_limits.py has run with the same DIRECTORY.
 """
 
 import argparse
 import json
-import os
-import re
 import sched
-import signal
 import sys
 import time
 from contextlib import suppress
@@ -29,12 +29,14 @@ from pathlib import Path
 
 import msgspec
 import psutil
+from fault_log import FaultLogWriter, list_descendants
 from real_jobs import read_process_fields
 from reference_report import create_report
 from reference_schedule import (
     MACHINE_USAGE_FILE_NAME,
     MEMORY_FILE_NAME,
     PLAN_FILE_NAME,
+    POWER_OFF_SECONDS,
     SERVICE_USAGE_FILE_NAME,
     Crash,
     MachineSample,
@@ -61,7 +63,7 @@ SHUTDOWN_SECONDS = 2.0
 """The members outlive the service by this long, so that the shutdown changes no epoch."""
 ERASE_SCRIPT = """
 directory="$EPOCHFENCE_DATA_DIR/group-$EPOCHFENCE_GROUP/rank-$EPOCHFENCE_RANK"
-marker="$EPOCHFENCE_DATA_DIR/erase-$EPOCHFENCE_GROUP-$EPOCHFENCE_RANK"
+marker="$ERASE_MARKER_DIRECTORY/erase-$EPOCHFENCE_GROUP-$EPOCHFENCE_RANK"
 if [ -e "$marker" ]; then : > "$EPOCHFENCE_SAVED_COPY"; rm -rf "$directory" "$marker"; fi
 exec "$@"
 """
@@ -73,11 +75,11 @@ def read_memory_bytes(pid: int) -> dict[str, int]:
     return {name: size for name, size in read_process_fields(pid).items() if name.startswith("Vm")}
 
 
-def describe_process(
-    pid: int, group: int | None = None, rank: int | None = None
-) -> dict[str, object]:
-    role = "service" if group is None else "member"
-    return {"role": role, "group": group, "rank": rank, "pid": pid}
+class UnrecordedCluster(Cluster):
+    """A FaultLogWriter records the processes instead, with those that the launchers start."""
+
+    def record_event(self, *_: object) -> None:
+        pass
 
 
 class Machine:
@@ -88,7 +90,10 @@ class Machine:
         state_bytes = int(options.state_mib * MEBIBYTE)
         self._heal_rate_limit = None
         self._data_directory = (options.data_dir or options.directory / "data").absolute()
-        environment = {"EPOCHFENCE_PORT_RANGE": options.port_range}
+        environment = {
+            "EPOCHFENCE_PORT_RANGE": options.port_range,
+            "ERASE_MARKER_DIRECTORY": str(self._data_directory),
+        }
         if options.copy_seconds:
             self._heal_rate_limit = state_bytes / options.group_size / options.copy_seconds
             environment["EPOCHFENCE_HEAL_RATE_LIMIT"] = str(self._heal_rate_limit)
@@ -96,7 +101,7 @@ class Machine:
         if options.quorum:
             environment["EPOCHFENCE_QUORUM"] = service_options["listen"] = options.quorum
             environment["EPOCHFENCE_RUN_ID"] = service_options["run_id"] = options.run_id
-        self.cluster = cluster = Cluster(
+        self.cluster = cluster = UnrecordedCluster(
             options.directory,
             group_count=options.groups,
             group_size=options.group_size,
@@ -115,74 +120,45 @@ class Machine:
         )
         self._addresses = parse_addresses(options.quorum) if options.quorum else cluster.addresses
         self._services = [] if options.role == "members" else cluster.services
-        self._launchers = [] if options.role == "service" else [self._create_launcher()]
-        self._member_pids: dict[tuple[int, int], int] = {}
-        """The latest process of each group and rank."""
-        self._standby_pids: list[int] = []
-        """In the order of their starts."""
-        self._killed_pids: set[int] = set()
+        launcher_count = 0 if options.role == "service" else options.launchers_per_machine
+        self._launchers = list(map(self._create_launcher, range(launcher_count)))
+        self._fault_log = FaultLogWriter(cluster.history_directory)
 
-    def _create_launcher(self) -> Node:
-        options = self._options
+    def _create_launcher(self, local_index: int) -> Node:
+        options, name = self._options, f"launcher-{local_index}"
+        launcher_count = options.machine_count * options.launchers_per_machine
+        index = options.machine_index * options.launchers_per_machine + local_index
+        placement = [f"--groups={options.groups}", f"--launcher-index={index}"]
+        placement.append(f"--launcher-count={launcher_count}")
+        if options.pool:
+            member_count = options.groups * options.group_size // launcher_count
+            placement = ["--pool", f"--members-per-machine={member_count}"]
+            placement.append(f"--failure-domain=machine-{options.machine_index}")
+        data_directory = self._data_directory / name
         command = [
-            *(sys.executable, "-m", "epochfence", "run"),
-            f"--groups={options.groups}",
-            f"--launcher-index={options.machine_index}",
-            f"--launcher-count={options.machine_count}",
-            f"--data-dir={self._data_directory}",
+            *(sys.executable, "-m", "epochfence", "run", *placement),
+            f"--data-dir={data_directory}",
             f"--history-dir={self.cluster.history_directory}",
             f"--standbys={options.standbys}",
             *("--", "sh", "-c", ERASE_SCRIPT, "sh", *WORKER_COMMAND),
         ]
-        log_path = self.cluster.directory / "logs" / "launcher.log"
-        address = self._addresses[0]
-        node = Node("launcher", "member", command, {}, self._data_directory, log_path, address)
+        log_path = self.cluster.directory / "logs" / f"{name}.log"
+        node = Node(name, "member", command, {}, data_directory, log_path, self._addresses[0])
         self.cluster.nodes.append(node)
         return node
 
-    def _record_exit(self, pid: int, group: int | None = None, rank: int | None = None) -> None:
-        """Only the launcher sees exit codes. It replaces a process only after a failure."""
-        is_injected = pid in self._killed_pids
-        outcome = {"exit_code": -signal.SIGKILL if is_injected else 1, "is_injected": is_injected}
-        self.cluster.record_event("exit", describe_process(pid, group, rank) | outcome)
+    def _kill_nodes(self, nodes: list[Node]) -> None:
+        roots = [node.process.pid for node in nodes if node.process and node.is_running]
+        self._fault_log.kill_processes([pid for root in roots for pid in list_descendants(root)])
+        self.cluster.wait_for_exit(*nodes)
 
-    def _record_standby_starts(self) -> None:
-        """On a machine without the service, a service history is that of the launcher's standby."""
-        for path in () if self._services else self.cluster.history_directory.glob("service-*"):
-            with path.open() as history_file:
-                header = history_file.readline()
-            if (
-                header.endswith("\n")
-                and (pid := json.loads(header)["pid"]) not in self._standby_pids
-            ):
-                if self._standby_pids:
-                    self._record_exit(self._standby_pids[-1])
-                self._standby_pids.append(pid)
-                self.cluster.record_event("start", describe_process(pid))
+    def _start_nodes(self) -> None:
+        if not all(node.is_running for node in self._services):
+            self._fault_log.record_event("healthy")
+        self.cluster.start(*self._services, *self._launchers)
 
-    def _record_restarts(self) -> None:
-        """Copy the starts in the launcher's log to the fault log."""
-        self._record_standby_starts()
-        pids = {
-            (int(group), int(rank)): int(pid)
-            for launcher in self._launchers
-            for group, ranks in re.findall(r"group (\d+): started (.*)", launcher.read_log())
-            for rank, pid in re.findall(r"rank (\d+) \(pid (\d+)\)", ranks)
-        }
-        for (group, rank), pid in pids.items() - self._member_pids.items():
-            if (group, rank) in self._member_pids:
-                self._record_exit(self._member_pids[group, rank], group, rank)
-            self._member_pids[group, rank] = pid
-            self.cluster.record_event("start", describe_process(pid, group, rank))
-
-    def _stop_members(self) -> None:
-        self._record_restarts()
-        self._killed_pids.update(self._member_pids.values(), self._standby_pids[-1:])
-        self.cluster.kill(*self._launchers)
-        for (group, rank), pid in self._member_pids.items():
-            self._record_exit(pid, group, rank)
-        if self._standby_pids:
-            self._record_exit(self._standby_pids[-1])
+    def _list_member_pids(self) -> list[int]:
+        return self._fault_log.list_member_pids(range(self._options.groups))
 
     def _fetch_service_start_time(self) -> float:
         deadline = time.monotonic() + SERVICE_TIMEOUT_SECONDS
@@ -209,32 +185,22 @@ class Machine:
         )
 
     def _inject_crash(self, crash: Crash) -> None:
-        self._record_restarts()
-        pids = {key: pid for key, pid in self._member_pids.items() if key[0] in crash.groups}
-        self._killed_pids.update(pids.values())
-        if not pids:
-            return
-        fault = {"name": "crash", "targets": sorted({group for group, _ in pids})}
-        self.cluster.record_event("fault", fault)
-        for group, rank in pids if crash.is_machine_lost else ():
-            (self._data_directory / f"erase-{group}-{rank}").touch()
-        for pid in pids.values():
-            with suppress(ProcessLookupError):  # The launcher also kills the group's other ranks.
-                os.kill(pid, signal.SIGKILL)
-        self.cluster.record_event("fault_end", fault)
+        pids = self._fault_log.list_member_pids(crash.groups)
+        for group in crash.groups if pids and crash.is_machine_lost else ():
+            for rank in range(self._options.group_size):
+                (self._data_directory / f"erase-{group}-{rank}").touch()
+        self._fault_log.kill_processes(pids)
 
     def _restart_service(self) -> None:
-        fault = {"name": "crash", "targets": ["service"]}
-        self.cluster.record_event("fault", fault)
-        self.cluster.restart(*self._services)
-        self.cluster.record_event("fault_end", fault)
+        self._kill_nodes(self._services)
+        self.cluster.start(*self._services)
 
     def _append_sample(self, file_name: str, sample: msgspec.Struct) -> None:
         with (self.cluster.history_directory / file_name).open("ab") as sample_file:
             sample_file.write(msgspec.json.encode(sample) + b"\n")
 
     def _sample_usage(self) -> None:
-        members = [*filter(None, map(read_memory_bytes, self._member_pids.values()))]
+        members = [*filter(None, map(read_memory_bytes, self._list_member_pids()))]
         resident, peak = ([sizes[name] for sizes in members] for name in ("VmRSS", "VmHWM"))
         self._append_sample(MEMORY_FILE_NAME, MemorySample(time.time(), resident, peak))
         counters = Path("/sys/class/net", self._options.interface, "statistics")
@@ -246,7 +212,7 @@ class Machine:
 
     def _sample_machine(self) -> None:
         member_seconds = 0.0
-        for pid in self._member_pids.values():
+        for pid in self._list_member_pids():
             with suppress(psutil.NoSuchProcess):
                 member_seconds += sum(psutil.Process(pid).cpu_times()[:2])
         disks = psutil.disk_io_counters(perdisk=True).values()
@@ -263,9 +229,7 @@ class Machine:
 
     def run_schedule(self) -> None:
         cluster, options = self.cluster, self._options
-        if self._services:
-            cluster.record_event("healthy", {})
-        cluster.start(*self._services, *self._launchers)
+        self._start_nodes()
         plan = self._create_plan(self._fetch_service_start_time() + options.warmup_seconds)
         if self._services:
             (cluster.history_directory / PLAN_FILE_NAME).write_bytes(msgspec.json.encode(plan))
@@ -274,17 +238,21 @@ class Machine:
             scheduler.enterabs(crash.time, 0, self._inject_crash, (crash,))
         for restart_time in plan.service_restart_times if self._services else ():
             scheduler.enterabs(restart_time, 1, self._restart_service)
+        for phase, (start, end) in plan.list_power_losses():
+            returning_count = options.machine_count - phase.absent_machine_count
+            is_absent = options.role == "members" and options.machine_index >= returning_count
+            scheduler.enterabs(start, 0, self._kill_nodes, (self._services + self._launchers,))
+            return_time = end if is_absent else start + POWER_OFF_SECONDS
+            scheduler.enterabs(return_time, 0, self._start_nodes)
         seconds = sum(phase.seconds for phase in plan.phases)
         for index in range(int(seconds / MEMORY_SAMPLE_SECONDS) + 1):
             sample_time = plan.start_time + index * MEMORY_SAMPLE_SECONDS
             scheduler.enterabs(sample_time, 2, self._sample_usage)
         end_time = plan.start_time + seconds
-        for poll_time in range(int(time.time()), int(end_time)):
-            scheduler.enterabs(poll_time, 2, self._record_restarts)
-            if self._launchers and poll_time >= plan.start_time:
-                scheduler.enterabs(poll_time, 3, self._sample_machine)
-        scheduler.enterabs(end_time, 3, cluster.kill, (*self._services,))
-        scheduler.enterabs(end_time + SHUTDOWN_SECONDS, 3, self._stop_members)
+        for poll_time in range(int(plan.start_time) + 1, int(end_time)) if self._launchers else ():
+            scheduler.enterabs(poll_time, 3, self._sample_machine)
+        scheduler.enterabs(end_time, 3, self._kill_nodes, (self._services,))
+        scheduler.enterabs(end_time + SHUTDOWN_SECONDS, 3, self._kill_nodes, (self._launchers,))
         scheduler.run()
 
 
@@ -313,6 +281,8 @@ def parse_options() -> argparse.Namespace:
         "--link-mbit", type=float, help="a machine's external limit, for the ideals"
     )
     parser.add_argument("--interface", default="lo", help="carries the job's traffic")
+    parser.add_argument("--pool", action="store_true", help="without spares")
+    parser.add_argument("--launchers-per-machine", type=int, default=1)
     parser.add_argument("--standbys", type=int, default=2)
     parser.add_argument(
         "--service-restarts",
@@ -329,6 +299,7 @@ def parse_options() -> argparse.Namespace:
         type=parse_phase,
         default=[*map(parse_phase, ("60", "45:15", "180:15", "60", "360:180", "30"))],
         metavar="SECONDS[:CRASH_INTERVAL[:GROUPS_PER_CRASH][:process]]",
+        help="or SECONDS:power:ABSENT_MACHINES",
     )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--data-dir", type=Path, help="default: DIRECTORY/data")

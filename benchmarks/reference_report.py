@@ -5,7 +5,7 @@ import re
 import statistics
 from collections import Counter
 from collections.abc import Iterable, Sequence
-from itertools import accumulate, pairwise
+from itertools import pairwise
 from pathlib import Path
 
 import msgspec
@@ -15,6 +15,7 @@ from reference_schedule import (
     SERVICE_USAGE_FILE_NAME,
     Crash,
     MemorySample,
+    Phase,
     Plan,
     ServiceSample,
 )
@@ -37,6 +38,7 @@ def summarize_values(values: Iterable[float]) -> Figures | None:
         return None
     figures = {"min": ordered[0], "median": statistics.median(ordered), "max": ordered[-1]}
     figures["mean"] = statistics.fmean(ordered)
+    figures |= {f"p{each}": ordered[each * len(ordered) // 100] for each in (90, 99)}
     return {"count": len(ordered), **{name: round(value, 3) for name, value in figures.items()}}
 
 
@@ -77,7 +79,9 @@ def compute_ideals(
 
 def has_crashed(plan: Plan, group: int, interval: Interval) -> bool:
     start, end = interval[0], interval[1] + CLOCK_TOLERANCE_SECONDS
-    return any(group in c.groups and start <= c.time <= end for c in plan.crashes)
+    times = [crash.time for crash in plan.crashes if group in crash.groups]
+    times += (span[0] for _, span in plan.list_power_losses())
+    return any(start <= time <= end for time in times)
 
 
 def measure_disturbances(report: CheckReport, plan: Plan) -> Figures:
@@ -187,10 +191,9 @@ def measure_memory(samples: list[MemorySample], interval: Interval) -> Figures:
 
 
 def measure_phases(directory: Path, report: CheckReport, plan: Plan) -> Figures:
-    bounds = accumulate((phase.seconds for phase in plan.phases), initial=plan.start_time)
-    phases = list(zip(plan.phases, pairwise(bounds), strict=True))
+    phases = plan.list_phase_intervals()
     group_count = max((len(epoch.groups) for epoch in report.epochs), default=0)
-    steps = select_steps(report, [span for phase, span in phases if not phase.crash_interval])
+    steps = select_steps(report, [span for phase, span in phases if phase == Phase(phase.seconds)])
     baseline = [seconds for seconds, contributor_count in steps if contributor_count == group_count]
     if not baseline or (workload := read_workload_file(directory)) is None:
         return {}

@@ -2,6 +2,7 @@
 
 import random
 from collections.abc import Sequence
+from itertools import accumulate, pairwise
 from typing import NamedTuple
 
 import msgspec
@@ -14,6 +15,7 @@ FLAKY_GROUP_COUNT = 4
 FLAKY_CRASH_SHARE = 0.5
 CRASH_JITTER_SECONDS = 5.0
 """Spreads the crashes over the phases of a step."""
+POWER_OFF_SECONDS = 5.0
 
 
 class Phase(NamedTuple):
@@ -23,6 +25,8 @@ class Phase(NamedTuple):
     groups_per_crash: int = 1
     is_machine_lost: bool = True
     """Whether a crash also erases the data directories and the saved copies."""
+    absent_machine_count: int | None = None
+    """If set, the phase starts with a power loss, and the last machines return only at its end."""
 
 
 class Crash(NamedTuple):
@@ -42,6 +46,14 @@ class Plan(msgspec.Struct, frozen=True):
     link_bytes_per_second: float | None
     """The limit on all traffic of one machine, if the network imposes one."""
     heal_rate_limit: float | None
+
+    def list_phase_intervals(self) -> list[tuple[Phase, tuple[float, float]]]:
+        bounds = accumulate((phase.seconds for phase in self.phases), initial=self.start_time)
+        return list(zip(self.phases, pairwise(bounds), strict=True))
+
+    def list_power_losses(self) -> list[tuple[Phase, tuple[float, float]]]:
+        intervals = self.list_phase_intervals()
+        return [each for each in intervals if each[0].absent_machine_count is not None]
 
 
 class MemorySample(msgspec.Struct, frozen=True):
@@ -75,6 +87,11 @@ class MachineSample(msgspec.Struct, frozen=True):
 
 
 def parse_phase(text: str) -> Phase:
+    if ":power:" in text:
+        seconds, count = text.split(":power:")
+        if not (float(seconds) > POWER_OFF_SECONDS and int(count) >= 0):
+            raise ValueError(text)
+        return Phase(float(seconds), absent_machine_count=int(count))
     numbers = text.removesuffix(":process")
     seconds, interval, count = [*numbers.split(":", 2), "", ""][:3]
     phase = Phase(float(seconds), float(interval or 0), int(count or 1), numbers == text)

@@ -6,7 +6,7 @@ A step starts when the first member is told to apply the previous update. Times 
 import json
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
-from itertools import accumulate, pairwise
+from itertools import pairwise
 from pathlib import Path
 from statistics import median
 from typing import NamedTuple
@@ -14,7 +14,13 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 from machine_limits import LIMITS_FILE_NAME, MachineLimits
-from reference_schedule import MACHINE_USAGE_FILE_NAME, PLAN_FILE_NAME, MachineSample, Plan
+from reference_schedule import (
+    MACHINE_USAGE_FILE_NAME,
+    PLAN_FILE_NAME,
+    POWER_OFF_SECONDS,
+    MachineSample,
+    Plan,
+)
 
 from epochfence.testing.workload import BACKWARD_SHARE, WorkloadSettings, read_workload_file
 
@@ -32,6 +38,24 @@ class Process(NamedTuple):
     machine: str
     started_at: float
     steps: dict[int, dict[str, float]]
+    start_times: dict[str, float]
+    """The times of the events that lead to its first saved step."""
+
+
+def update_start_times(times: dict[str, float], time: float, body: dict[str, object]) -> None:
+    match body["type"]:
+        case "Heal":
+            times.setdefault("heal_started", time)
+        case "RankPosition" if "heal_started" in times and "entered_epoch" not in times:
+            times["healed"] = time
+        case "EnterEpoch":
+            times.setdefault("entered_epoch", time)
+        case "Compute" if not body.get("is_warmup"):
+            times.setdefault("computation_started", time)
+        case "Reduced":
+            times.setdefault("reduced", time)
+        case "Promote" if "reduced" in times:
+            times.setdefault("saved", time)
 
 
 def read_process(path: Path) -> Process:
@@ -39,6 +63,8 @@ def read_process(path: Path) -> Process:
     steps: dict[int, dict[str, float]] = defaultdict(dict)
     requested_steps = {}
     header, *lines, _ = path.read_bytes().split(b"\n")
+    started_at = json.loads(header)["time"]
+    start_times = {"replica_created": started_at}
     for line in lines:
         if b'"kind":"command"' not in line[:60] and b'"kind":"reply"' not in line[:60]:
             continue
@@ -47,6 +73,7 @@ def read_process(path: Path) -> Process:
         if "step" in body and "request_id" in body and not body.get("is_warmup"):
             requested_steps[body["request_id"]] = body["step"]
         step = requested_steps.get(body.get("request_id"))
+        update_start_times(start_times, time, body)
         match body["type"]:
             case "Promote":
                 steps[body["value"]["step"] + 1]["update_saved"] = time
@@ -69,7 +96,7 @@ def read_process(path: Path) -> Process:
     for events in steps.values():
         if "update_applied" in events and "compute_seconds" in events:
             events["computed"] = events["update_applied"] + events["compute_seconds"]
-    return Process(path.parents[1].name, json.loads(header)["time"], dict(steps))
+    return Process(path.parents[1].name, started_at, dict(steps), start_times)
 
 
 def get_percentiles(values: object, *percentiles: int) -> dict[str, float]:
@@ -87,6 +114,19 @@ def measure_start(processes: list[Process]) -> Figures:
         "step_1_saved": [each.steps[2]["update_saved"] for each in originals],
     }
     return {name: get_percentiles(np.array(t) - origin, 50, 90, 100) for name, t in events.items()}
+
+
+def measure_resume(processes: list[Process], interval: Interval) -> Figures:
+    """Seconds from the power's return until each restarted member reached an event."""
+    origin, seconds = interval[0] + POWER_OFF_SECONDS, defaultdict(list)
+    for process in processes:
+        for name, time in process.start_times.items():
+            if origin <= process.started_at and time < interval[1]:
+                seconds[name].append(time - origin)
+    return {
+        name: {"count": len(values), **get_percentiles(values, 0, 50, 90, 100)}
+        for name, values in seconds.items()
+    }
 
 
 class StepTimes(NamedTuple):
@@ -197,7 +237,7 @@ def create_timeline(directory: Path) -> Figures:
     workload, paths = read_workload_file(directory), list(directory.rglob("group-*.jsonl"))
     if workload is None or plan.phases[0].crash_interval:
         raise SystemExit(f"{directory} needs a workload file, and a first phase without crashes")
-    start, end, *_ = accumulate((each.seconds for each in plan.phases), initial=plan.start_time)
+    _, (start, end) = plan.list_phase_intervals()[0]
     with ProcessPoolExecutor(8) as pool:
         processes = list(pool.map(read_process, paths))
     group_count = len({path.name.split("-")[1] for path in paths})
@@ -221,6 +261,7 @@ def create_timeline(directory: Path) -> Figures:
         "step_seconds": get_percentiles(durations, 0, 50, 99),
         "limit": limits and compute_limit(workload, plan, group_count, list(limits.values())),
         "start": measure_start(processes),
+        "resumes": [measure_resume(processes, span) for _, span in plan.list_power_losses()],
         "phases_p50_p90_last": dict(
             zip(PHASES + BACKGROUND_PHASES, phases.T.round(3).tolist(), strict=True)
         ),
