@@ -114,3 +114,10 @@ two fixes were not measured alone at this size, and the silent connections remai
 The slowest link does. Every member sends and receives two gradients, whatever its speed, so the step cannot be shorter than 28 s here, although the median link needs 14 s.
 A member that owns no slice would need only one gradient each way, which would hide any link of at least half the median's rate. That needs the groups to agree on new slices between two steps, and the slow
 rows changed every few steps. It was not built. A pool replaces a machine that stays slow, but this job had fixed indexes.
+
+## The question for 0.7.0
+
+Does a job of 256 x 8 save a step within 60 s after a power loss from which 3% of its machines do not return, with fixed indexes and as a pool? And what is its step's tail under a crash every three minutes?
+
+One machine cannot answer that. The 2,048 members and their launchers need about 400 GB, and over 2,000 CPU seconds just to start, which is more than the whole 60 s on 32 cores. With four members per core, the start
+takes under 10 s, so 64 machines of 8 cores and one for the service are the smallest cluster whose own start does not decide the answer. Each member gets its own launcher. The shards are small, and a rate limit makes their copy take 40 s.
