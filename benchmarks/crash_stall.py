@@ -17,6 +17,7 @@ import sys
 import tempfile
 import threading
 import time
+from collections import defaultdict
 from contextlib import ExitStack
 from itertools import cycle, pairwise
 from pathlib import Path
@@ -27,6 +28,7 @@ import numpy as np
 LAYER_COUNT = 24
 TIMEOUT_SECONDS = 180
 STEADY_STEP_COUNT = 4
+QUEUE_MS = 60
 WINDOW_LENGTH, COMPRESSED_TOLERANCE = 4096, 0.003
 """For the mean of each window. Adding or omitting a contributor changes most means by more."""
 
@@ -50,13 +52,15 @@ def run_member(arguments):
     if arguments.compression:
         pattern += 1000  # The quantization error is a share of the largest element.
     state = {f"layer{index}": np.zeros_like(pattern) for index in range(LAYER_COUNT)}
-    applied = {}
+    applied, phase_times = {}, defaultdict(dict)
 
     def apply_update(state, gradients, step_index):
+        phase_times[step_index]["reduced"] = time.monotonic()
         applied[step_index] = list(map(summarize_factors, gradients.values()))
         applied.pop(step_index - 2, None)
         for name, gradient in gradients.items():
             state[name] += gradient
+        phase_times[step_index]["applied"] = time.monotonic()
 
     def summarize_factors(gradient):
         factors = gradient / pattern
@@ -74,13 +78,15 @@ def run_member(arguments):
         tolerance = COMPRESSED_TOLERANCE if arguments.compression else 1e-5
         is_correct = bool(np.allclose(applied[saved.index], expected, rtol=tolerance))
         event = [time.monotonic(), saved.index, len(saved.batch_indexes), is_correct]
+        event.append(phase_times.pop(saved.index, {}))
         with open(directory / f"saved-{group}-{rank}", "a") as file:
             print(json.dumps(event), file=file)
 
     options = {"gradient_compression": "int8"} if arguments.compression else {}
     with Replica(state, apply_update, on_saved=record_saved_step, **options) as replica:
         for step in replica.iter_steps(1_000_000):
-            time.sleep(arguments.forward_seconds)
+            phase_times[step.index]["started"] = time.monotonic()
+            time.sleep(arguments.forward_seconds + arguments.late_seconds * (group == 1))
             started_at, request = time.monotonic(), directory / f"crash-{group}"
             if rank == arguments.group_size - 1 and request.exists():
                 delay = float(request.read_text())
@@ -93,6 +99,7 @@ def run_member(arguments):
                 ready_at = started_at + arguments.backward_seconds * index / LAYER_COUNT
                 time.sleep(max(0.0, ready_at - time.monotonic()))
                 replica.submit_partial_gradients({name: gradient})
+            phase_times[step.index]["computed"] = time.monotonic()
             replica.submit_gradients()
 
 
@@ -126,6 +133,11 @@ class Job(ExitStack):
         path = self.directory / name
         return list(map(json.loads, path.read_text().split("\n")[:-1])) if path.exists() else []
 
+    def read_members(self):
+        """Return the saved steps of each member, by group and rank."""
+        names = (path.name for path in self.directory.glob("saved-*"))
+        return {tuple(map(int, name.split("-")[1:])): self.read_steps(name) for name in names}
+
     def wait_for_steps(self, first, contributor_count, step_count):
         """Return the gaps from step `first` until `step_count` steps had `contributor_count`."""
         deadline = time.monotonic() + TIMEOUT_SECONDS
@@ -141,7 +153,7 @@ class Job(ExitStack):
 
 def measure_crashes(job, arguments):
     group_count = arguments.groups
-    gaps = job.wait_for_steps(1, group_count, STEADY_STEP_COUNT)
+    gaps = job.wait_for_steps(1, group_count, arguments.warm_up_steps + STEADY_STEP_COUNT)
     step_seconds = statistics.median(gaps[-STEADY_STEP_COUNT:])
     reduce_seconds = step_seconds - arguments.forward_seconds
     stalls, losses, admission_stalls = [], [], []
@@ -167,7 +179,6 @@ def measure_crashes(job, arguments):
         member_count = group_count
         gaps = job.wait_for_steps(len(job.read_steps()) - 1, member_count, 2)
         admission_stalls.append(max(gaps) - step_seconds)
-    steps = [step for path in job.directory.glob("saved-*") for step in job.read_steps(path.name)]
     result = {
         "step_seconds": step_seconds,
         "mean_stall_share": statistics.fmean(stalls or [0]) / reduce_seconds,
@@ -176,44 +187,63 @@ def measure_crashes(job, arguments):
         "lost_seconds": losses,
         "admission_stall_seconds": admission_stalls,
     }
-    result = {name: np.round(value, 2).tolist() for name, value in result.items()}
-    return result | {"checked_updates": len(steps), "wrong_updates": sum(not s[3] for s in steps)}
+    return {name: np.round(value, 2).tolist() for name, value in result.items()}
 
 
-def main():
+def create_parser(description):
+    """Return a parser with the options of the job and its links."""
     parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+        description=description, formatter_class=argparse.RawTextHelpFormatter
     )
     parser.add_argument("--groups", type=int, default=8)
     parser.add_argument("--group-size", type=int, default=1, help="the ranks share a link")
     parser.add_argument("--mib", type=float, default=24, help="of each rank's gradient")
     parser.add_argument("--link-mbit", type=float, default=200)
+    parser.add_argument("--slow-groups", type=int, nargs="*", default=[])
+    parser.add_argument(
+        "--slow-factors", type=float, nargs="+", default=[0.5], help="of their rates, in a cycle"
+    )
+    parser.add_argument("--warm-up-steps", type=int, default=0, help="they are not measured")
+    parser.add_argument("--congestion-control", default="cubic")
     parser.add_argument("--forward-seconds", type=float, default=0.1)
     parser.add_argument("--backward-seconds", type=float, default=0.2)
+    parser.add_argument("--late-seconds", type=float, default=0, help="group 1 computes longer")
+    parser.add_argument("--weighted", action="store_true", help="unequal gradient weights")
+    parser.add_argument("--compression", action="store_true", help="int8")
+    parser.add_argument("--python", default=sys.executable, help="that of the version to measure")
+    parser.add_argument("--member", help=argparse.SUPPRESS)
+    return parser
+
+
+def run_benchmark(arguments, measure_job):
+    if arguments.member:
+        run_member(arguments)
+        return
+    limited_links.restart_in_private_network()
+    limited_links.create_hosts(arguments.groups)
+    limited_links.select_congestion_control(arguments.groups, arguments.congestion_control)
+    limited_links.limit_links(arguments.groups, arguments.link_mbit, QUEUE_MS)
+    for group, factor in zip(arguments.slow_groups, cycle(arguments.slow_factors)):
+        limited_links.limit_link(group, factor * arguments.link_mbit, QUEUE_MS)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("received SIGTERM"))
+    with Job() as job:
+        job.start_job(arguments)
+        result = measure_job(job, arguments)
+        steps = [step for member in job.read_members().values() for step in member]
+    wrong_count = sum(not step[3] for step in steps)
+    print(json.dumps(result | {"checked_updates": len(steps), "wrong_updates": wrong_count}))
+    sys.exit(bool(wrong_count))
+
+
+def main():
+    parser = create_parser(__doc__)
     parser.add_argument("--crashes", type=int, default=10)
     parser.add_argument(
         "--phases", type=float, nargs=2, default=(0, 1), help="the crashes' range, in all-reduces"
     )
     parser.add_argument("--second-crash", type=float, help="seconds after each first one")
     parser.add_argument("--no-rejoin", action="store_true", help="killed groups stay down")
-    parser.add_argument("--weighted", action="store_true", help="unequal gradient weights")
-    parser.add_argument("--compression", action="store_true", help="int8")
-    parser.add_argument("--python", default=sys.executable, help="that of the version to measure")
-    parser.add_argument("--member", help=argparse.SUPPRESS)
-    arguments = parser.parse_args()
-    if arguments.member:
-        run_member(arguments)
-        return
-    limited_links.restart_in_private_network()
-    limited_links.create_hosts(arguments.groups)
-    limited_links.select_congestion_control(arguments.groups, "cubic")
-    limited_links.limit_links(arguments.groups, arguments.link_mbit, 60)
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit("received SIGTERM"))
-    with Job() as job:
-        job.start_job(arguments)
-        result = measure_crashes(job, arguments)
-    print(json.dumps(result))
-    sys.exit(bool(result["wrong_updates"]))
+    run_benchmark(parser.parse_args(), measure_crashes)
 
 
 if __name__ == "__main__":

@@ -9,6 +9,7 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import TypeVar
 
 from epochfence.transport.sockets import register_socket
@@ -57,20 +58,32 @@ def select_congestion_control(count: int, algorithm: str) -> None:
         run_commands(f"ip -n n{index} route replace 198.18.0.0/24 dev eth0 congctl {algorithm}")
 
 
-def limit_links(
-    count: int, megabits: float, queue_ms: float = 20, *, counts_packets: bool = False
+def limit_link(
+    index: int, megabits: float, queue_ms: float = 20, *, counts_packets: bool = False
 ) -> None:
     """With `counts_packets`, a full queue drops small packets too, as most switches do."""
     limit = f"root handle 1: tbf rate {megabits}mbit burst 128kb latency {queue_ms}ms"
     packet_count = round((megabits * queue_ms * 125 + (128 << 10)) / MTU_BYTES)
-    for index in range(count):
-        for tc, device in (("tc", f"v{index}"), (f"tc -n n{index}", "eth0")):
-            run_commands(f"{tc} qdisc replace dev {device} {limit}")
-            if counts_packets:
-                queue = f"parent 1:1 pfifo limit {packet_count}"
-                run_commands(f"{tc} qdisc replace dev {device} {queue}")
+    for tc, device in (("tc", f"v{index}"), (f"tc -n n{index}", "eth0")):
+        run_commands(f"{tc} qdisc replace dev {device} {limit}")
         if counts_packets:
-            run_commands(f"ip -n n{index} link set eth0 gso_max_segs 1")
+            run_commands(f"{tc} qdisc replace dev {device} parent 1:1 pfifo limit {packet_count}")
+    if counts_packets:
+        run_commands(f"ip -n n{index} link set eth0 gso_max_segs 1")
+
+
+def limit_links(
+    count: int, megabits: float, queue_ms: float = 20, *, counts_packets: bool = False
+) -> None:
+    for index in range(count):
+        limit_link(index, megabits, queue_ms, counts_packets=counts_packets)
+
+
+def read_sent_bytes(count: int) -> list[int]:
+    """Return the bytes that the bridge has received from each host."""
+    rows = (line.split(":") for line in Path("/proc/net/dev").read_text().splitlines()[2:])
+    counters = {name.strip(): int(fields.split()[0]) for name, fields in rows}
+    return [counters[f"v{index}"] for index in range(count)]
 
 
 def get_payload_rate(megabits: float) -> float:

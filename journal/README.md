@@ -7,6 +7,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 - [The state of the bug round for 0.7.0](bug-round-0.7.md)
 - [Where the time of the main job goes](time-of-the-main-job.md)
+- [The tail of the all-reduce](all-reduce-tail.md)
 
 ## Design decisions
 
