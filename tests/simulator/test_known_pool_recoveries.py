@@ -1,5 +1,6 @@
 """Known issues of simulated pools after a power loss or a partition."""
 
+import pytest
 from jobs.known_issues import check_promise, parametrize_trigger
 
 from epochfence.pool.machine import COLD_START_SECONDS
@@ -38,7 +39,7 @@ def test_pool_resumes_when_all_its_disks_return(is_cordoned):
     check_promise(job.invariants.saved_step > saved_step + 2, reason)
 
 
-@parametrize_trigger("kept_disk_count", 0, 1, "the service awaits groups that the pool withholds")
+@pytest.mark.parametrize("kept_disk_count", [0, 1])
 def test_stopped_pool_waits_only_once_before_it_resumes_from_its_upload(kept_disk_count):
     world = World(0, None)
     job = PoolJob(world, QuorumSettings(5, 3, checkpoint_url=STORE_URL), 1, service_count=1)
@@ -58,4 +59,4 @@ def test_stopped_pool_waits_only_once_before_it_resumes_from_its_upload(kept_dis
     start_everything(job, 1.0)
     started_at = world.now
     wait_until(job, lambda: job.invariants.saved_step > 10, 120, "step")
-    check_promise(world.now - started_at < 1.5 * COLD_START_SECONDS, world.now - started_at)
+    assert world.now - started_at < 1.5 * COLD_START_SECONDS

@@ -26,7 +26,7 @@ from epochfence.quorum.admission import (
 from epochfence.quorum.effects import Close, Effect, Fenced, IndexResult, Probe, Send
 from epochfence.quorum.epochs import boundary, membership, operations
 from epochfence.quorum.epochs.removal import require_epoch_change, suspend_storage
-from epochfence.quorum.failover import forced_recovery, recovery
+from epochfence.quorum.failover import forced_recovery, provisional_heals, recovery
 from epochfence.quorum.failures import detector, links
 from epochfence.quorum.lifecycle import departures, last_step, stages, stopping
 from epochfence.quorum.lifecycle.orphans import OrphanDetector, ParkedRanks
@@ -169,16 +169,10 @@ class QuorumMachine:
         steady_seconds = STEADY_TICK_SECONDS_PER_GROUP * len(state.groups)
         state.start_advance(max(tick_seconds, min(steady_seconds, MAX_STEADY_TICK_SECONDS)))
         if not state.is_recovered and recovery.try_recover(state):
-            store.finish_recovery(state)
-            recover_audit_failures(state)
-            detector.start_grace_period(state, is_takeover=state.recovery.is_automatic)
-            if state.commit:
-                state.run_end.recover_run(state.commit)
-            for group in state.groups:
-                if group.has_reported:
-                    sessions.synchronize_group(state, group)
-            voters.synchronize_voters(state)
-        if state.is_recovered:
+            self._finish_recovery(state)
+        if not state.is_recovered:
+            provisional_heals.advance_heals(state)
+        else:
             resuming.review_lost_disks(state)
             job_settings.record_settings(state)
             detector.detect_failures(state)
@@ -220,6 +214,21 @@ class QuorumMachine:
             self._send_ping(state)
         if not _is_steady(state):
             state.has_reached(now + tick_seconds)
+
+    def _finish_recovery(self, state: JobState) -> None:
+        store.finish_recovery(state)
+        recover_audit_failures(state)
+        detector.start_grace_period(state, is_takeover=state.recovery.is_automatic)
+        if state.commit:
+            state.run_end.recover_run(state.commit)
+        positions = provisional_heals.finish_heals(state)
+        for group in state.groups:
+            if group.has_reported:
+                sessions.synchronize_group(state, group)
+        voters.synchronize_voters(state)
+        for group, position in positions:
+            if group.is_learner:
+                self._handle_group_message(state, group, position)
 
     def _send_ping(self, state: JobState) -> None:
         stall = status.find_stall(state)
@@ -285,8 +294,13 @@ class QuorumMachine:
             self._handle_first_message(state, connection, message)
         elif type(message) is messages.Heartbeat and group.session.connection == connection:
             self._handle_heartbeat(state, group, message)
-        elif group.session.connection != connection or not self._is_current(state, group, message):
+        elif group.session.connection != connection:
             state.count_events(Counter.STALE_MESSAGES)
+        elif not self._is_current(state, group, message):
+            if provisional_heals.is_provisional_learner(state, group):
+                provisional_heals.handle_message(state, group, message)
+            else:
+                state.count_events(Counter.STALE_MESSAGES)
         elif type(message) is messages.Acknowledge:  # A class pattern takes several times as long.
             commit.handle_acknowledge(state, group, message)
         else:
@@ -415,6 +429,7 @@ class QuorumMachine:
 
     def _repeat_recovery(self, state: JobState, group: Group, report: messages.Report) -> bool:
         """Start another term if `report` has a newer history, and return whether it has."""
+        state.recovery.record_disk_arrival(group.id, report, state.now)
         if newer := recovery.find_newer_history(state, report):
             state.add_notice(f"remembers {newer}, so the recovery is repeated", group)
             state.recovery.evidence.add_late_report(group.id, report)

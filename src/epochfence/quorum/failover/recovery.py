@@ -353,12 +353,13 @@ def review_copied_disks(state: JobState) -> None:
         state.add_notice(text, is_warning=True)
 
 
-def _delay_cold_start(state: JobState, epoch: EpochRecord | None, reporters: set[int]) -> bool:
+def _delay_cold_start(state: JobState, disks: JobHead, reporters: set[int]) -> bool:
     """Return whether to wait for the absent groups although `reporters` are a proof.
 
-    A proof tolerates one old disk. A rerun on the machines of an earlier run has many.
+    A proof tolerates one old disk. A rerun on the machines of an earlier run has many. The
+    reporters already heal during the wait, in `provisional_heals`.
     """
-    recovery = state.recovery
+    recovery, epoch = state.recovery, disks.epoch
     if epoch is None:
         return False
     group_count = epoch.job.group_count
@@ -376,7 +377,7 @@ def _delay_cold_start(state: JobState, epoch: EpochRecord | None, reporters: set
         "all reporting groups have restarted, and may have the directories of an earlier run; "
         f"waiting for {format_groups(absent)} for up to {COLD_START_SECONDS:g} s"
     )
-    recovery.delay_until(deadline, f"{reason}, or for {FORCE_COMMAND}")
+    recovery.delay_until(deadline, f"{reason}, or for {FORCE_COMMAND}", disks)
     return True
 
 
@@ -433,7 +434,7 @@ def try_recover(state: JobState) -> bool:
                 missing_proof or f"waiting for {format_groups(reporters)} to confirm their reports"
             )
             conflict = ancestry.get_open_conflict(state, epoch)
-            if conflict or not (missing_proof or _delay_cold_start(state, epoch, reporters)):
+            if conflict or not (missing_proof or _delay_cold_start(state, disks, reporters)):
                 round_number = state.recovery.evidence.start_round(state.now)
                 request = ConfirmReport(round_number, conflict=conflict)
                 state.send_message(state.groups, request)

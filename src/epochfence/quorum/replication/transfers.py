@@ -316,6 +316,8 @@ def renew_leases(state: JobState) -> None:
     """Grant each export connection its snapshot in the current epoch."""
     if not (state.commit and state.epoch and state.job) or state.history.rollback:
         return
+    if not state.is_recovered:  # The head is provisional.
+        return
     for connection, lease in state.readers.leases.items():
         if lease is None:
             # During a resume, no group holds the head yet, and no disk may have its chunks.

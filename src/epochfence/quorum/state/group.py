@@ -7,7 +7,14 @@ from enum import Enum, auto
 
 from msgspec.structs import replace
 
-from epochfence.protocol.records import NO_STEP, Address, CommitRecord, EpochRecord, MachineId
+from epochfence.protocol.records import (
+    NO_STEP,
+    Address,
+    CommitRecord,
+    EpochRecord,
+    MachineId,
+    TransferRecord,
+)
 from epochfence.protocol.service_messages import Acknowledge, Heartbeat, Hello, Position, Report
 from epochfence.protocol.status import RemovalCause
 from epochfence.quorum.state.departure import Departure, DepartureEvent
@@ -74,6 +81,10 @@ class Session:
         self.machine_ids = report.machine_ids[: len(report.addresses)]
         self.reported_at = now
         self.record_liveness(now)
+
+    def set_reported_transfer(self, transfer: TransferRecord | None) -> None:
+        assert self.report is not None
+        self.report = replace(self.report, transfer=transfer)
 
     def record_liveness(self, heard_at: float) -> None:
         self.heard_at = max(self.heard_at, heard_at)

@@ -77,6 +77,9 @@ class HealState:
         transfer, self.transfer = self.transfer, None
         return transfer
 
+    def delay_retry(self, retry_at: float) -> None:
+        self.retry_at = retry_at
+
     def fail_snapshot(self, retry_at: float) -> None:
         self.failed_snapshot, self.snapshot, self.retry_at = self.snapshot, None, retry_at
 

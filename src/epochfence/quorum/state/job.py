@@ -1,7 +1,8 @@
 """The components of the service's state, its clock and its outputs."""
 
 import dataclasses
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Iterator
+from contextlib import contextmanager
 from enum import StrEnum, auto
 from types import MappingProxyType
 
@@ -35,6 +36,7 @@ from epochfence.quorum.state.group import Group
 from epochfence.quorum.state.history import JobHistory
 from epochfence.quorum.state.membership import Membership
 from epochfence.quorum.state.operation import JobOperation, OperationPhase
+from epochfence.quorum.state.provisional import ProvisionalHead, ProvisionalHeals
 from epochfence.quorum.state.recovery import Recovery
 from epochfence.quorum.state.restore_points import RestorePointTable
 from epochfence.quorum.state.run import RunEnd, RunStart
@@ -84,6 +86,7 @@ class JobState:
         self.groups, self.add_groups = membership.groups, membership.add_groups
         self.get_members = membership.get_members
         self.recovery = Recovery(now)
+        self.provisional = ProvisionalHeals()
         self.voters = VoterTable()
         self.history = JobHistory(log)
         self.attempt = Attempt()
@@ -115,6 +118,16 @@ class JobState:
             run_id=self.options.run_id or recorded_run_id,
         )
         self.add_groups(job.group_count)
+
+    @contextmanager
+    def assume_head(self, head: ProvisionalHead) -> Iterator[None]:
+        """Let the transfers see `head`. The recovery never does."""
+        previous = self.history, self.checkpoints
+        self.history, self.checkpoints = head.history, head.checkpoints
+        try:
+            yield
+        finally:
+            self.history, self.checkpoints = previous
 
     def set_spare_group_count(self, count: int) -> None:
         self.spare_group_count = count

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from epochfence.protocol.records import NO_STEP, Claim, EpochRecord
 from epochfence.protocol.service_messages import Report
 from epochfence.quorum.state.evidence import RecoveryEvidence
+from epochfence.recovery.head import JobHead
 
 
 class RecoveryPhase(Enum):
@@ -39,6 +40,9 @@ class Recovery:
         self.completed_at = self.last_arrival_at = now
         self.arrived_groups: set[int] = set()
         """Those that have reported in this term, at `last_arrival_at` or earlier."""
+        self.last_disk_arrival_at = now
+        """When a group last sent its first report of a disk that has been in an epoch."""
+        self._groups_with_disks: set[int] = set()
         self.reason = "no group has reported"
         """Why the recovery is not complete."""
         self.reports: dict[int, Report] = {}
@@ -64,8 +68,8 @@ class Recovery:
         self._has_standby = False
         self.cold_start_deadline: float | None = None
         """Until when a proof of restarted groups alone waits for the absent groups."""
-        self.is_delayed = False
-        """The recovery has its proof, and waits only for that deadline."""
+        self.delayed_head: JobHead | None = None
+        """The head in the reports, while the recovery has its proof and waits only for that."""
         self.reviewed_claims: tuple[int, int, tuple[Claim, ...]] | None = None
         """An epoch, a saved step, and the claims that the current reports do not refute in them."""
 
@@ -80,9 +84,18 @@ class Recovery:
             self.arrived_groups.add(group)
             self.last_arrival_at = now
 
+    def record_disk_arrival(self, group: int, report: Report, now: float) -> None:
+        if report.membership.has_participated and group not in self._groups_with_disks:
+            self._groups_with_disks.add(group)
+            self.last_disk_arrival_at = now
+
     @property
     def is_complete(self) -> bool:
         return self.phase is RecoveryPhase.COMPLETE or self.phase is RecoveryPhase.FORCED
+
+    @property
+    def is_delayed(self) -> bool:
+        return self.delayed_head is not None
 
     @property
     def is_forced(self) -> bool:
@@ -146,16 +159,17 @@ class Recovery:
         return self._inherited_reports | self.reports
 
     def wait_for_proof(self, reason: str) -> None:
-        self.reason, self.is_delayed = reason, False
+        self.reason, self.delayed_head = reason, None
 
-    def delay_until(self, deadline: float, reason: str) -> None:
-        self.cold_start_deadline, self.reason, self.is_delayed = deadline, reason, True
+    def delay_until(self, deadline: float, reason: str, head: JobHead) -> None:
+        self.cold_start_deadline, self.reason, self.delayed_head = deadline, reason, head
 
     def waive_proof(self) -> None:
         self.phase = _FORCE_TRANSITIONS.get(self.phase, self.phase)
 
     def mark_complete(self, now: float) -> None:
         self.phase, self.completed_at = _COMPLETE_TRANSITIONS[self.phase], now
+        self.delayed_head = None
 
     def start_epoch(self, epoch: EpochRecord) -> None:
         self.phase, self.needs_index = RecoveryPhase.COMPLETE, False

@@ -84,8 +84,10 @@ def have_groups_arrived(state: JobState, job: JobRecord, groups: Set[int]) -> bo
     configured = set(range(job.group_count))
     if len(configured & groups) < job.min_replicas:
         return False
-    deadline = state.recovery.last_arrival_at + ARRIVAL_SECONDS
-    return configured <= groups or state.has_reached(deadline)
+    # A pool with a disk of the job starts its empty machines only after its own wait.
+    recovery = state.recovery
+    since = recovery.last_disk_arrival_at if recovery.has_pool_disk else recovery.last_arrival_at
+    return configured <= groups or state.has_reached(since + ARRIVAL_SECONDS)
 
 
 def describe_unsealed_upload(state: JobState, upload: Upload) -> str:

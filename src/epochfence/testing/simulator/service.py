@@ -33,7 +33,7 @@ from epochfence.quorum.effects import (
     Send,
 )
 from epochfence.quorum.service import ServiceMachine, StandbySettings
-from epochfence.testing.simulator import departure_checks
+from epochfence.testing.simulator import cold_start_checks, departure_checks
 from epochfence.testing.simulator.service_aggregator import (
     SimulatedServiceAggregators,
     SimulatedUplink,
@@ -71,6 +71,7 @@ class ServiceProcess(Process):
             self._review_aggregators()
         self._connection_ids = itertools.count()
         self._timer_at = math.inf
+        self._is_recovery_delayed = False
         self._execute_effects()
 
     def accept_connection(self, endpoint: Endpoint) -> None:
@@ -130,7 +131,11 @@ class ServiceProcess(Process):
             self._execute_effects()
 
     def _execute_effects(self) -> None:
-        effects = self.machine.take_effects()
+        effects, was_delayed = self.machine.take_effects(), self._is_recovery_delayed
+        state = self.machine.state
+        self._is_recovery_delayed = state is not None and state.recovery.is_delayed
+        if was_delayed and self._is_recovery_delayed:
+            cold_start_checks.check_waiting_effects(self._job, effects)
         for effect in effects:
             if isinstance(effect, Append):
                 self._job.invariants.check_record(effect.record, self._log)
