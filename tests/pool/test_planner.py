@@ -2,7 +2,8 @@
 
 import pytest
 
-from epochfence.pool.planner import Candidate, Limits, Team, plan_assignments
+from epochfence.pool.candidates import Candidate, Team
+from epochfence.pool.planner import Limits, plan_assignments
 
 EPOCH = (0, 5)
 

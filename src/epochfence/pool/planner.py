@@ -7,25 +7,10 @@ Its first position has rank 0, whose disk holds the group's vote.
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from itertools import islice
 
-from epochfence.protocol.pool import NO_EPOCH, EpochKey
-
-
-@dataclass(frozen=True, slots=True)
-class Candidate:
-    machine_id: str
-    failure_domain: str
-    recorded_epochs: Mapping[int, EpochKey]
-
-
-@dataclass(frozen=True, slots=True)
-class Team:
-    positions: range
-    holders: Mapping[int, Candidate]
-    """This has the machine of each position that is not vacant."""
-
-    def list_vacancies(self) -> list[int]:
-        return [position for position in self.positions if position not in self.holders]
+from epochfence.pool.candidates import Candidate, DonorIndex, SpareIndex, Team, has_newest_disk
+from epochfence.protocol.pool import EpochKey
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,32 +29,22 @@ class Limits:
     """Otherwise only spares fill vacancies."""
 
 
-def has_newest_disk(machine: Candidate, position: int, newest: Mapping[int, EpochKey]) -> bool:
-    epoch = machine.recorded_epochs.get(position, NO_EPOCH)
-    return epoch > NO_EPOCH and epoch >= newest.get(position, NO_EPOCH)
-
-
 class _Planner:
     def __init__(self, teams: Sequence[Team], spares: Sequence[Candidate], limits: Limits) -> None:
-        self._limits, self._spares = limits, list(spares)
+        self._limits, self._spares = limits, SpareIndex(spares, limits.newest_epochs)
         self._empty_leader_count = limits.empty_leader_count
         self._moved_leader_count = limits.moved_leader_count
         self._teams = sorted(teams, key=self._get_priority)
-        self._moved_positions: set[int] = set()
+        self._donors = DonorIndex(teams, limits.newest_epochs)
         self.assignments: dict[str, int] = {}
-        self._completed: set[int] = set()
-
-    @property
-    def completed_count(self) -> int:
-        return len(self._completed)
+        self.completed_count = 0
 
     def _has_disk(self, machine: Candidate, position: int) -> bool:
         return has_newest_disk(machine, position, self._limits.newest_epochs)
 
     def _has_vote(self, team: Team) -> bool:
         leader = team.holders.get(first := team.positions.start)
-        machines = [leader] if leader else self._spares
-        return any(self._has_disk(machine, first) for machine in machines)
+        return self._has_disk(leader, first) if leader else self._spares.has_disk(first)
 
     def _get_priority(self, team: Team) -> tuple[bool, int, bool, int]:
         """A stalled job needs votes more than it needs few moves."""
@@ -79,75 +54,46 @@ class _Planner:
 
     def _choose_domain(self, team: Team) -> str | None:
         """Return the team's failure domain, or None if it must wait for more spares."""
-        counts = Counter(m.failure_domain for m in team.holders.values() or self._spares)
-        domain, count = next(iter(counts.most_common(1)), ("", 0))
-        is_mixed = not team.holders and count < len(team.positions)
-        return None if is_mixed and not self._limits.may_mix_domains else domain
+        if team.holders:
+            return Counter(m.failure_domain for m in team.holders.values()).most_common(1)[0][0]
+        domain, count = self._spares.find_largest_domain()
+        return None if count < len(team.positions) and not self._limits.may_mix_domains else domain
 
-    def _list_donors(self, index: int, domain: str) -> list[tuple[int, Candidate]]:
-        """Return the movable machines of the other incomplete teams, those with a vote last."""
-        others: list[tuple[int, Candidate]] = []
-        leaders: list[tuple[int, Candidate]] = []
-
-        def get_order(team: Team) -> tuple[int, bool, int]:
-            machines = [m for p, m in team.holders.items() if p not in self._moved_positions]
-            is_remote = all(machine.failure_domain != domain for machine in machines)
-            return len(machines), is_remote, -team.positions.start
-
-        teams = (t for i, t in enumerate(self._teams) if i != index and i not in self._completed)
-        for team in sorted((team for team in teams if team.holders), key=get_order):
-            for position, machine in sorted(team.holders.items(), reverse=True):
-                if position not in self._moved_positions:
-                    has_vote = position == team.positions.start and self._has_vote(team)
-                    (leaders if has_vote else others).append((position, machine))
-        return others + leaders[: max(0, self._moved_leader_count)]
-
-    def _take_spares(self, vacancies: list[int], domain: str) -> dict[int, Candidate]:
-        chosen: dict[int, Candidate] = {}
-        spares = sorted(self._spares, key=lambda spare: spare.failure_domain != domain)
-        for position in vacancies:
-            if owner := next((s for s in spares if self._has_disk(s, position)), None):
-                chosen[position] = owner
-                spares.remove(owner)
-        # A spare whose disk has a position of another team is left for that team.
-        spares.sort(key=lambda spare: any(self._has_disk(spare, p) for p in spare.recorded_epochs))
-        return chosen | dict(zip((p for p in vacancies if p not in chosen), spares, strict=False))
-
-    def _fill_team(self, index: int, may_move: bool) -> None:
-        team = self._teams[index]
-        vacancies = [
-            p for p in team.positions if p not in team.holders or p in self._moved_positions
-        ]
+    def _fill_team(self, team: Team, may_move: bool) -> None:
+        holders = self._donors.get_holders(team)
+        vacancies = [position for position in team.positions if position not in holders]
         if (domain := self._choose_domain(team)) is None:
             return
-        chosen = self._take_spares(vacancies, domain)
-        spare_ids = {spare.machine_id for spare in chosen.values()}
-        remaining = [position for position in vacancies if position not in chosen]
-        donors = self._list_donors(index, domain)[: len(remaining)] if may_move else []
+        spares = self._spares.choose_spares(vacancies, domain)
+        remaining = [position for position in vacancies if position not in spares]
+        movable = self._donors.iter_donors(team, domain, self._moved_leader_count)
+        donors = list(islice(movable, len(remaining) if may_move else 0))
         if len(donors) < len(remaining):
             return
-        chosen |= {p: machine for p, (_, machine) in zip(remaining, donors, strict=True)}
+        chosen = spares | {p: machine for p, (_, machine) in zip(remaining, donors, strict=True)}
         if (leader := chosen.get(first := team.positions.start)) and not self._has_disk(
             leader, first
         ):
             if self._empty_leader_count <= 0:
                 return
             self._empty_leader_count -= 1
-        self._spares = [spare for spare in self._spares if spare.machine_id not in spare_ids]
+        for spare in spares.values():
+            self._spares.remove_spare(spare)
         for position, machine in donors:
-            self._moved_positions.add(position)
+            self._donors.remove_donor(position)
             is_leader = position % len(team.positions) == 0
             self._moved_leader_count -= is_leader and self._has_disk(machine, position)
+        self._donors.remove_team(team)
         self.assignments |= {machine.machine_id: position for position, machine in chosen.items()}
-        self._completed.add(index)
+        self.completed_count += 1
 
     def fill_teams(self, *, may_move: bool) -> None:
         machine_count = len(self._spares) + sum(len(team.holders) for team in self._teams)
-        for index, team in enumerate(self._teams):
+        for team in self._teams:
             if (self.completed_count + 1) * len(team.positions) > machine_count:
                 return
             if self._spares or may_move:
-                self._fill_team(index, may_move)
+                self._fill_team(team, may_move)
 
 
 def plan_assignments(

@@ -3,8 +3,9 @@
 from collections.abc import Iterable
 from dataclasses import replace
 
+from epochfence.pool.candidates import Candidate, Team, has_newest_disk
 from epochfence.pool.machines import Machine
-from epochfence.pool.planner import Candidate, Limits, Team, has_newest_disk, plan_assignments
+from epochfence.pool.planner import Limits, plan_assignments
 from epochfence.pool.table import MachineTable
 from epochfence.pool.view import JobView
 from epochfence.protocol.pool import NO_EPOCH, EpochKey, PoolShape
