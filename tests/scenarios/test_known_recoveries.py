@@ -47,22 +47,6 @@ def test_undetected_copies_save_no_step_while_the_store_is_unreachable(no_witnes
     check_promise(not status.counters["commits"] or status.job_id != job_id, status.saved_step)
 
 
-@parametrize_trigger("groups", "0,1,2,3,4", "0,1,2,3", "no copy starts during the wait for groups")
-def test_job_with_a_copy_of_40_seconds_resumes_within_the_limit_of_p5(groups):
-    runner = ScenarioRunner(seed=0)
-    runner.run_script("""
-        job group_count=5 min_replicas=3 has_distinct_states=true
-        start A,0,1,2,3,4
-        save-steps A 0,1,2,3,4 5
-        power-off A,0,1,2,3,4
-    """)
-    runner.job.copy_speed = 1 / 40
-    runner.run_script(f"start A,{groups}\nsleep 60")
-    status = get_status(runner)
-    runner.run_script(f"save-steps A {groups}")
-    check_promise(status.counters["commits"], status.stall_reason)
-
-
 @parametrize_trigger("restarts_service", True, False, "the wait counts from a term's first reports")
 def test_stopped_job_waits_for_a_late_group_and_keeps_its_id(restarts_service):
     runner, _ = start_job(options="compute_seconds=1")

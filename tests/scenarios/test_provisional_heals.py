@@ -49,6 +49,7 @@ def test_copy_of_40_seconds_overlaps_the_wait(fault, group_size):
     runner.run_script(f"power-off A,{ALL_GROUPS}")
     start_wait(runner, copy_seconds=40)
     runner.run_script(f"{fault}\nsleep 35\nexpect A counters.commits>1")
+    runner.run_script(f"save-steps A 0,1,2,3{',4' * (fault == 'start 4')}")
 
 
 def test_wait_changes_no_disk_and_logs_only_transfers():
