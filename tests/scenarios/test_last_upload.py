@@ -159,13 +159,27 @@ def test_shutdown_seals_the_last_step_beside_connected_groups(drained_groups):
     assert not store.index.is_sealed
 
 
-@parametrize_trigger("is_triggered", False, True, "the next recovery needs the witness")
+@pytest.mark.parametrize("outage_seconds", [1, 50])
+def test_shutdown_in_an_outage_trains_until_the_store_answers(outage_seconds):
+    runner, store = start_job()
+    store.is_down, saved_step = True, runner.job.invariants.saved_step
+    runner.job.services[0].machine.start_shutdown()
+    runner.run_script(f"sleep {outage_seconds}\nexpect A last_step.is_pending=True")
+    assert runner.job.invariants.saved_step > saved_step + outage_seconds // 2
+    store.is_down = False
+    runner.run_script("sleep 30")
+    assert_last_step_is_sealed(runner)
+
+
+@pytest.mark.parametrize("is_triggered", [False, True])
 def test_restart_after_a_shutdown_in_an_outage_resumes(is_triggered):
     runner, store = start_job()
     store.is_down = True
     if is_triggered:
         runner.job.services[0].machine.start_shutdown()
-    runner.run_script("sleep 70\nkill A\nstart A")
+    runner.run_script("sleep 70")
+    assert get_last_step(runner) is None  # The exit no longer waits.
+    runner.run_script("kill A\nstart A")
     saved_step = runner.job.invariants.saved_step
     runner.run_script("sleep 60")
-    check_promise(runner.job.invariants.saved_step > saved_step + 1)
+    assert runner.job.invariants.saved_step > saved_step + 1

@@ -164,7 +164,7 @@ def plan_hold(state: JobState) -> Hold | None:
         if group.is_learner and (seconds := _plan_learner_hold(state, group, members))
     }
     is_leaving = state.run_end.is_stop_pending or any(group.departure.is_drain for group in members)
-    is_leaving |= state.store.is_shutting_down
+    is_leaving |= state.store.has_final_hold
     is_resizing = can_resize(state, [*members, *estimates])
     if not is_resizing:
         estimates = {g: s for g, s in estimates.items() if g.id < state.settings.group_count}

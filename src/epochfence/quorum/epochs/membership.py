@@ -205,7 +205,7 @@ def _propose_epoch(state: JobState) -> None:
     if (
         len(groups) < size.min_replicas
         or state.head is None
-        or (state.store.is_shutting_down and not state.is_adopted_step_claimed)
+        or (state.store.has_final_hold and not state.is_adopted_step_claimed)
         or not any(map(state.has_step_left, groups))
         or not all(group.has_reported for group in members)
         or not state.has_reached(_get_earliest_change(state, members))

@@ -5,9 +5,24 @@ from epochfence.quorum.lifecycle import departures
 from epochfence.quorum.replication.checkpoints import get_head_holders
 from epochfence.quorum.state import JobState
 from epochfence.quorum.store import coordinator as store
+from epochfence.quorum.store.index import probe_index
 
 BOUNDARY_TIMEOUT_SECONDS = 5.0
 """A shutdown aborts a longer step. The disks may then have that step, although it is not saved."""
+
+
+def _may_end_epoch(state: JobState) -> bool:
+    """The next service needs the store to start an epoch, but not to continue the current one."""
+    if state.store.view.url is None or not state.get_members():
+        return True
+    return probe_index(state, state.store.shutdown_started_at)
+
+
+def _is_shutdown_delayed(state: JobState) -> bool:
+    """Return whether the exit waits for the store's answer, while the job trains on."""
+    deadline = state.store.shutdown_started_at + store.MIN_FINAL_RETRY_SECONDS
+    is_waiting = state.store.is_shutting_down and not state.store.has_final_hold
+    return is_waiting and not state.has_reached(deadline)
 
 
 def advance_shutdown(state: JobState) -> None:
@@ -15,10 +30,12 @@ def advance_shutdown(state: JobState) -> None:
 
     They stay connected, and a service that starts later continues the job with them.
     """
-    if not state.store.is_shutting_down or state.commit is None or state.is_adopted_step_claimed:
+    if state.store.is_shutting_down and not state.store.has_final_hold and _may_end_epoch(state):
+        state.store.start_final_hold(state.now)
+    if not state.store.has_final_hold or state.commit is None or state.is_adopted_step_claimed:
         return
     is_stalled = state.change.causes or departures.is_boundary_unreachable(state)
-    deadline = state.store.shutdown_started_at + BOUNDARY_TIMEOUT_SECONDS
+    deadline = state.store.final_hold_started_at + BOUNDARY_TIMEOUT_SECONDS
     if not (state.change.hold or is_stalled or state.has_reached(deadline)):
         return
     state.change.drop_proposal()
@@ -34,10 +51,10 @@ def create_last_step_status(state: JobState) -> LastStepStatus | None:
     if commit is None or not state.is_recovered:
         return None
     snapshot, write = commit.value.snapshot, table.last_write
-    is_stopping = state.store.is_shutting_down and not state.get_members()
+    is_stopping = state.store.has_final_hold and not state.get_members()
     is_leaving = any(g.departure.has_started and not g.departure.has_ended for g in state.groups)
     is_storing = table.write is not None or store.is_final_upload_running(state)
-    is_pending = (is_stopping or is_leaving) and is_storing
+    is_pending = ((is_stopping or is_leaving) and is_storing) or _is_shutdown_delayed(state)
     responsive = filter(state.is_responsive, state.configured_groups)
     staying = (group for group in responsive if not group.departure.has_started)
     if not (is_pending or is_stopping) and any(

@@ -113,7 +113,7 @@ class StoreState:
         self._final_failure_times: list[float] = []
         self.parent_write: CheckpointWrite | None = None
         """During a rollback's load, this is the write of the last saved step's checkpoint."""
-        self.shutdown_started_at = math.inf
+        self.shutdown_started_at = self.final_hold_started_at = math.inf
         self.last_step: LastStepStatus | None = None
         self.reported_error = ""
         self.required_term: Term | None = None
@@ -229,8 +229,16 @@ class StoreState:
 
     @property
     def is_shutting_down(self) -> bool:
-        """The service is about to exit, so it starts no epoch, and stores the last saved step."""
+        """The service is about to exit. The job trains on until the store has answered."""
         return self.shutdown_started_at < math.inf
+
+    @property
+    def has_final_hold(self) -> bool:
+        """The exiting service starts no epoch, and stores the last saved step."""
+        return self.final_hold_started_at < math.inf
+
+    def start_final_hold(self, now: float) -> None:
+        self.final_hold_started_at = min(self.final_hold_started_at, now)
 
     def start_shutdown(self, now: float) -> None:
         self.shutdown_started_at = min(self.shutdown_started_at, now)

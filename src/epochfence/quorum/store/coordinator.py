@@ -25,7 +25,7 @@ def _is_job_stopped(state: JobState) -> bool:
     if state.change.proposal or state.history.unresolved_proposals:
         return False
     staying = (g for g in state.groups if state.is_responsive(g) and not g.departure.has_started)
-    return store.is_shutting_down or not any(map(state.has_step_left, staying))
+    return store.has_final_hold or not any(map(state.has_step_left, staying))
 
 
 def select_store(state: JobState, job: JobRecord | None, records: Sequence[EpochRecord]) -> None:
@@ -160,7 +160,7 @@ def advance_store(state: JobState) -> None:
         return
     head = commit.value.snapshot if (commit := state.history.logged_commit) else None
     is_leaving = any(g.departure.has_started and not g.departure.has_ended for g in state.groups)
-    if store.final_snapshot != head or not (is_leaving or store.is_shutting_down):
+    if store.final_snapshot != head or not (is_leaving or store.has_final_hold):
         store.set_final_snapshot(None)
     uploads.cancel_obsolete_upload(state)
     is_blocked = bool(store_index.find_other_owner(state, job))

@@ -90,6 +90,15 @@ def read_index(state: JobState, *, refreshes: bool) -> None:
         _send_request(state, None)
 
 
+def probe_index(state: JobState, since: float) -> bool:
+    """Return whether the store has answered at or after `since`, and otherwise ask it."""
+    view = state.store.view
+    has_answered = view.is_known and view.answered_at >= since
+    if not has_answered and _can_send_request(state):
+        _send_request(state, None)
+    return has_answered
+
+
 def can_write_index(state: JobState) -> bool:
     return state.store.view.is_known and _can_send_request(state)
 

@@ -1,0 +1,13 @@
+# SIGTERM to a service in an outage of the store stalled the job
+
+**Found by.** The model tester `tester-store`, in the [fix of the last upload](stop-skipped-last-upload.md). It was a regression from 0.6.0.
+
+**Cause.** A signalled service without a standby ended the epoch at once, to upload the last step. Its successor needs the witness to start an epoch, but not to continue one whose members all run.
+
+**Fix.** The service first reads the index, and ends the epoch only once the store has answered. Until then the job trains, and the status reports the last step as pending, so that the exit waits. After 60 s the service exits with the epoch intact.
+
+**Cost.** One read per shutdown. If the store stays away, that service writes no last checkpoint, so a resume replays the update log.
+
+**Open.** An outage that begins between that read and the seal, or that affects only writes, still stalls the successor. A write as the probe was not tried.
+
+**Tests.** `test_shutdown_in_an_outage_trains_until_the_store_answers` and `test_restart_after_a_shutdown_in_an_outage_resumes` in `tests/scenarios/test_last_upload.py`.
