@@ -44,8 +44,7 @@ def test_optimizer_state_may_grow_after_the_second_step(reserve_bytes):
         check_promise(False, error)
 
 
-@parametrize_trigger("has_common_seed", False, None, "they look like the shards of one shuffle")
-def test_streams_that_differ_by_a_tag_sample_independently(has_common_seed):
+def test_streams_that_differ_by_a_tag_sample_independently():
     class TaggedSource(SampledSource):
         def __init__(self, index, _):
             super().__init__(0, seed=0)
@@ -54,10 +53,12 @@ def test_streams_that_differ_by_a_tag_sample_independently(has_common_seed):
         def __iter__(self):
             return ((self.tag, sample) for sample, _ in super().__iter__())
 
-    loader = create_loader(declare_seed(TaggedSource, has_common_seed), 6, stream_count=4)
+    with pytest.raises(ConfigurationError, match="set the attribute has_common_seed"):
+        create_loader(TaggedSource, 6, stream_count=4)
+    loader = create_loader(declare_seed(TaggedSource, False), 6, stream_count=4)
     batches = [loader.load_batch(index) for index in range(4)]
     assert len({tags[0].item() for tags, _ in batches}) == 4
-    check_promise(len({tuple(samples.tolist()) for _, samples in batches}) == 4, batches)
+    assert len({tuple(samples.tolist()) for _, samples in batches}) == 4
 
 
 @pytest.mark.usefixtures("cluster")

@@ -64,7 +64,9 @@ class FirstReadShard(ShuffledShard):
     ],
 )
 def test_streams_that_draw_their_partition_have_each_sample_once_per_pass(stream_type, create):
-    loader = create(stream_type, BATCH_SIZE, stream_count=STREAM_COUNT)
+    with pytest.raises(ConfigurationError, match="set the attribute has_common_seed"):
+        create(stream_type, BATCH_SIZE, stream_count=STREAM_COUNT)
+    loader = create(declare_seed(stream_type, True), BATCH_SIZE, stream_count=STREAM_COUNT)
     passes = [
         [int(sample) for i in range(PASS_BATCH_COUNT) for sample in loader.load_batch(start + i)]
         for start in (0, PASS_BATCH_COUNT, 2 * PASS_BATCH_COUNT)
@@ -126,7 +128,7 @@ class SampledSource(CountingStream):
     [
         lambda *_: SampledSource(0),
         lambda index, _: SampledSource(index % 2),
-        lambda index, _: SampledSource(index % 2, seed=index // 2),
+        lambda index, _: declare_seed(SampledSource, False)(index % 2, seed=index // 2),
         lambda index, _: SampledSource(min(index, 2), seed=0),
     ],
     ids=["one_source", "two_sources", "seeded_sources", "last_pair"],
@@ -138,8 +140,9 @@ def test_streams_that_only_seeds_distinguish_have_different_samples(create_strea
 
 def test_generators_that_are_seeded_by_source_keep_each_partition():
     def create_stream(index, _):
-        return SampledSource(index % 2, seed=index % 2, shard=slice(index // 2, None, 2))
+        return source_type(index % 2, seed=index % 2, shard=slice(index // 2, None, 2))
 
+    source_type = declare_seed(SampledSource, True)
     loader = create_loader(create_stream, BATCH_SIZE, stream_count=STREAM_COUNT)
     samples = torch.cat([loader.load_batch(index)[0] for index in range(2 * PASS_BATCH_COUNT)])
     assert sorted(samples.tolist()) == list(range(2 * SAMPLE_COUNT))

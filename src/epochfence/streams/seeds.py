@@ -1,7 +1,7 @@
 """Decides whether the streams of a loader begin each pass with a common seed.
 
-Streams that draw their partition need one, and streams that only their seeds distinguish must not
-have one. All others keep their own seeds.
+Streams that draw their partition need one, and streams that sample independently must not have
+one. Their first items cannot tell these apart, so such streams must declare it.
 """
 
 from collections import Counter
@@ -62,7 +62,7 @@ def _has_equal_streams(settings: StreamSettings) -> bool:
 
 
 def choose_seeds(settings: StreamSettings) -> StreamSettings:
-    """The first stream's attribute `has_common_seed` replaces the probes."""
+    """The first stream's attribute `has_common_seed` decides. By default, each has its own."""
     if settings.stream_count == 1:
         return settings
     common = replace(settings, common_seed=settings.seed)
@@ -73,5 +73,14 @@ def choose_seeds(settings: StreamSettings) -> StreamSettings:
         if declared is False:
             return settings
         common = replace(common, shared_generators=_find_shared_generators(common))
-    is_common = declared or (_is_order_seeded(common) and not _has_equal_streams(common))
-    return common if is_common else settings
+    if declared:
+        return common
+    if _is_order_seeded(common) and not _has_equal_streams(common):
+        raise ConfigurationError(
+            "the order of the streams depends on the global generators or on an equally seeded "
+            "generator, which the loader seeds; set the attribute has_common_seed on the result "
+            "of create_stream. It must be True if all streams repeat one shuffle and each keeps "
+            "its share, since they would otherwise overlap. It must be False if each stream "
+            "shuffles a fixed shard or samples independently, and to keep the order of 0.6.0"
+        )
+    return settings
