@@ -313,6 +313,68 @@ def test_program_without_a_stale_read_resumes_without_a_trial(create_process, ru
     assert actual == compute_plain_gradients(run_step, [0] * 11)
 
 
+def log_statistics_periodically(process, index, _):
+    add_statistics(process, index, _)
+    if index % 6 == 0:
+        process.line = f"{process.model.count} {process.model.history[-1]} {process.model.total}"
+
+
+@pytest.mark.parametrize("saved_step", range(1, 12))
+def test_statistic_resumes_before_its_first_read(create_process, saved_step):
+    actual = iter_resumed_gradients(create_process, log_statistics_periodically, saved_step)
+    assert list(actual) == compute_plain_gradients(log_statistics_periodically, [0] * 12)
+
+
+@pytest.mark.parametrize("saved_step", range(1, 12))
+def test_counter_that_only_some_steps_use_is_refused_at_its_first_read(create_process, saved_step):
+    def scale_periodically(process, index, _):
+        process.model.count += 1
+        process.model.scale = process.model.count if index % 6 == 0 else 1.0
+
+    actual = []
+    with pytest.raises(ConfigurationError, match=r"model\.count.* step 6 reads it"):
+        actual.extend(iter_resumed_gradients(create_process, scale_periodically, saved_step))
+    assert actual == compute_plain_gradients(scale_periodically, [0] * 5)
+
+
+def assign_diagnostic(process, index, _):
+    if index % 5 == 0:
+        process.model.norm = index / 2
+
+
+def record_best_score(process, index, _):
+    if index % 5 == 0:
+        process.model.count = max(process.model.count, index)
+
+
+def log_earlier_score(process, index, _):
+    change_in_step(lambda model: setattr(model, "count", 3), 4, process, index, _)
+    process.line = str(process.model.count) if index >= 9 else ""
+
+
+def assign_scale_if_different(process, index, _):
+    if process.model.scale != (scale := 0.5 if 5 <= index < 9 else 1.0):
+        process.model.scale = scale
+
+
+@pytest.mark.parametrize(
+    "run_step", [assign_diagnostic, record_best_score, log_earlier_score, assign_scale_if_different]
+)
+def test_scalar_without_an_effect_resumes_at_every_step(create_process, run_step):
+    expected = compute_plain_gradients(run_step, [0] * 12)
+    for saved_step in range(1, 12):
+        assert list(iter_resumed_gradients(create_process, run_step, saved_step)) == expected
+
+
+def test_missed_scalar_is_refused_at_a_later_read(create_process):
+    def scale_later(process, index, _):
+        change_in_step(lambda model: setattr(model, "count", 3), 5, process, index, _)
+        process.model.scale = 1.0 + process.model.count if index == 9 else 1.0
+
+    with pytest.raises(ConfigurationError, match=r"model\.count.* step 9 .*has missed that change"):
+        list(iter_resumed_gradients(create_process, scale_later, 5))
+
+
 def replace_table_per_batch(process, _, batch_index):
     if process.model.key != batch_index:
         process.model.key, process.model.table = batch_index, torch.full((4,), batch_index / 2)
@@ -476,6 +538,12 @@ def test_record_covers_the_attributes_of_any_number_of_modules(format_name):
     names = dict.fromkeys(map(format_name, range(5000)))
     statuses = {f"{name}.table": "passed" for name in names} | {f"{format_name(7)}.scale": ""}
     assert statuses.items() <= decode_statuses(statuses, names).items()
+
+
+def test_record_omits_the_values_that_do_not_fit():
+    names = [f"model.layers.{index}" for index in range(500)]
+    statuses = {f"{name}.norm": f"unread={index**0.5}" for index, name in enumerate(names)}
+    assert decode_statuses(statuses, names) == dict.fromkeys(statuses, "unread")
 
 
 def test_full_record_is_refused():

@@ -1,9 +1,11 @@
 """A step that reads a changed module attribute is repeated with its initial value."""
 
 import base64
+import copy
 import gc
 import json
 import math
+import pickle
 import sys
 import time
 import weakref
@@ -351,7 +353,7 @@ UNTESTED_CHANGE = mark_known_issue("no trial has tested the change of step 2")
         pytest.param(PartlyFilledTable, marks=UNTESTED_CHANGE),
         pytest.param(OptionalCache, marks=UNTESTED_CHANGE),
         pytest.param(OptionalLargeCache, marks=UNTESTED_CHANGE),
-        pytest.param(LoggedStatistics, marks=UNTESTED_CHANGE),
+        LoggedStatistics,
     ],
 )
 def test_correct_program_resumes_directly_after_its_first_change(tmp_path, create_program):
@@ -543,6 +545,60 @@ def test_saved_state_after_an_unpredicted_read_is_the_submitted_step(tmp_path):
             program.run_step(step.index, replica.submit_gradients)
             if not step.is_warmup:
                 check_promise(replica.wait_for_saved_step() == step.index)
+
+
+def read_saved_state(replica, model):
+    with replica.use_saved_state():
+        return model.offset.clone()
+
+
+STATE_READERS = {
+    "use_saved_state": read_saved_state,
+    "state_dict": lambda _, model: model[1].state_dict(),
+    "deepcopy": lambda _, model: copy.deepcopy(model).state_dict(),
+    "pickle": lambda _, model: pickle.loads(pickle.dumps(model)).state_dict(),
+}
+
+
+def run_until_break(directory, logged_steps, read_state, final_step=7, **options):
+    """Log a statistic in `logged_steps`, and return the result of `read_state` in step 7."""
+    model, result = (program := Program()).model, None
+    model.total = 0
+    with open_replica(directory, program, **options) as replica:
+        for step in replica.iter_steps(final_step):
+            model.total += 1
+            if step.index in logged_steps:
+                print(model.total)
+            program.run_step(step.index, replica.submit_gradients)
+            if step.index == 7 and not step.is_warmup:
+                result = read_state(replica, model)
+                break
+    assert not any(module._state_dict_pre_hooks for module in model.modules())
+    return result
+
+
+def copy_saved_model(replica, model):
+    with replica.use_saved_state():
+        return copy.deepcopy(model.state_dict())
+
+
+@pytest.mark.parametrize("name", STATE_READERS)
+def test_break_after_a_read_of_the_previous_state_is_refused(tmp_path, name):
+    with pytest.raises(ConfigurationError, match=r"step 7 is not saved.*model\.total.*derived_"):
+        run_until_break(tmp_path, [7], STATE_READERS[name])
+    delete_refusal(tmp_path)
+    actual = run_until_break(tmp_path, [7], copy_saved_model, derived_attributes=["model.total"])
+    assert_plain_result(actual, Program, 7)
+
+
+def test_model_that_is_saved_before_a_break_has_the_step_of_a_periodic_log(tmp_path):
+    assert_plain_result(run_until_break(tmp_path, [1, 3, 5, 7], copy_saved_model), Program, 7)
+
+
+def test_break_saves_no_untested_step_of_a_process_that_lacks_the_value(tmp_path):
+    run_until_break(tmp_path, [7], None, final_step=4)
+    with pytest.raises(ConfigurationError, match=r"step 7 is not saved.* lacks the job's value"):
+        run_until_break(tmp_path, [7], lambda *_: None)
 
 
 class NoisyCache(OptionalCache):

@@ -254,6 +254,14 @@ class ModuleScanner:
             for _, variable in self._contents.get(path, ()):
                 variable.restore_value()
 
+    def get_value(self, path: str) -> object:
+        return entry[2] if (entry := self._find_entry(path)) else _MISSING
+
+    def assign_value(self, path: str, value: object) -> None:
+        name, _, key = path.rpartition(".")
+        entry = self._find_entry(path)
+        (entry[0] if entry else vars(self.modules[name]))[key] = value
+
     def has_mutable_value(self, path: str) -> bool:
         """A registry of hooks does not count, since every registration changes it."""
         if path in self._parameters:
@@ -284,7 +292,7 @@ class ModuleScanner:
 
     def compute_digest(self, path: str) -> str:
         """Equal values have equal digests in all processes."""
-        value = entry[2] if (entry := self._find_entry(path)) else _MISSING
+        value = self.get_value(path)
         if (parameter := self._parameters.get(path)) is not None:
             value = list_hook_names(parameter), list_public_attributes(parameter)
         objects = self._list_contents(value) or [value]

@@ -15,7 +15,7 @@ from typing import Any, NamedTuple, SupportsFloat
 
 from torch import nn
 
-from epochfence.errors import EpochfenceError, StepRefusedError
+from epochfence.errors import EpochfenceError, StepRefusedError, create_unsaved_change_error
 from epochfence.member.replica import Replica as CoreReplica
 from epochfence.protocol.steps import Step
 from epochfence.state.metrics import Metrics, validate_weight
@@ -28,6 +28,7 @@ from epochfence.torch.checks.attribute_record import (
     pack_record,
 )
 from epochfence.torch.checks.module_state import ModuleStateGuard, create_refusal, describe_paths
+from epochfence.torch.checks.state_reads import StateReadHook
 from epochfence.torch.checks.step_results import Summary
 from epochfence.torch.checks.variables import SavedObjects
 from epochfence.torch.parallel.rank_votes import RankVotes
@@ -88,6 +89,9 @@ class StepTrials:
         """Those of the step's batches and of its submission, as far as a trial may need them."""
         self._untested_paths: set[str] = set()
         self._substitution = ExitStack()
+        self._state_reads: StateReadHook | None = None
+        """It observes the code that follows a held submission, which sees the previous step."""
+        self._refusal: EpochfenceError | None = None
         self.repeated_step: Step | None = None
         """The next computation belongs to this step, which the core has already yielded."""
 
@@ -111,6 +115,7 @@ class StepTrials:
     def begin_step(self, step: Step, *, is_discarded: bool, is_inside_loop: bool) -> Step:
         """Return what the program computes next."""
         self._substitution.close()
+        self._end_state_reads()
         self._step, self._part_index = step, 0
         if self.repeated_step is None:
             self._trial = None
@@ -134,14 +139,52 @@ class StepTrials:
     def has_held_submission(self) -> bool:
         return self._trial is not None and self._trial.submission is not None
 
+    def observe_state_reads(self) -> None:
+        """Call this when `submit_gradients` returns without an update."""
+        if self.has_held_submission and not self._is_framework:
+            self._state_reads = StateReadHook(self._model)
+
+    def record_state_read(self) -> None:
+        if self._state_reads:
+            self._state_reads.has_read = True
+
+    def _end_state_reads(self) -> bool:
+        """Return whether the program has read the state since the held submission."""
+        hook, self._state_reads = self._state_reads, None
+        if hook:
+            hook.remove_hooks()
+        return bool(hook and hook.has_read)
+
     def take_held_submission(self) -> StepSubmission | None:
         """The program has left its loop after the step, whose trial then remains untested."""
         trial = self._trial
-        if trial is None or trial.submission is None or self._is_framework:
+        if trial is None or trial.submission is None or self._state_reads is None:
             return None
-        # A trial that has begun, or one that has differed from the step, must decide first.
-        is_pending = trial.has_begun or bool(trial.earlier_results)
+        paths = self._untested_paths or trial.reset_paths
+        has_read, has_missed = self._votes.combine_flags(
+            self._end_state_reads(), self.guard.has_missed_changes(self._untested_paths)
+        )
+        if has_read or has_missed:
+            consequence = (
+                "it has read the state, which is still that of the previous step"
+                if has_read
+                else "this process lacks the job's value"
+            )
+            self._refusal = create_unsaved_change_error(
+                f"step {self._step and self._step.index} is not saved: it reads "
+                f"{describe_paths(paths) or 'an attribute'} as earlier steps have left it, so its "
+                "update waits for a repetition of the step. The program has left its loop before "
+                f"that, and {consequence}. If no gradient depends on the attribute, name it in "
+                "derived_attributes=, and repeat the command"
+            )
+        # A trial that has differed from the step must decide first.
+        is_pending = self._refusal or trial.earlier_results
         return None if is_pending else self._add_record(trial.submission)
+
+    def check_loop_exit(self) -> None:
+        """Raise the refusal of a `break`, which the iterator's finalizer cannot raise."""
+        if self._refusal:
+            raise self._refusal
 
     def begin_framework_batches(self) -> None:
         """The program's code runs on after the submission, and must not see a trial's values."""
@@ -189,9 +232,12 @@ class StepTrials:
             self._untested_paths = set()
             return
         if any(differences.values()) or (differences and len(repetitions) >= MAX_REPETITION_COUNT):
+            is_missed = bool(paths & self.guard.missed_scalars)
+            missed = "this process has missed that change, and with the job's value"
             raise create_refusal(
                 paths or trial.reset_paths,
-                f"step {self._step and self._step.index} reads it: with the initial value, "
+                f"step {self._step and self._step.index} reads it: "
+                f"{missed if is_missed else 'with the initial value'}, "
                 f"its result differs in {max(differences, key=differences.__getitem__)}",
             )
         if differences:  # Further trials follow the step.
@@ -239,7 +285,11 @@ class StepTrials:
             self._record_results(contribution, weight)
             return self._finish_trial(trial)
         is_contributed = not self._is_discarded and (weight is None or validate_weight(weight) > 0)
-        paths = self._untested_paths = self.guard.finish_computation(is_contributed=is_contributed)
+        # A periodic log of a tested statistic does not delay the update of each such step.
+        is_unpredicted = self._predicts_trials and trial is None
+        tested_paths = self.guard.find_tested_statistics() if is_unpredicted else set()
+        paths = self.guard.finish_computation(is_contributed=is_contributed) - tested_paths
+        self._untested_paths = paths
         if lost_paths := [path for path in paths if not self.guard.scanner.is_resettable(path)]:
             raise create_refusal(lost_paths, "it is too large for a test with its initial value")
         if trial or paths:
@@ -263,6 +313,7 @@ class StepTrials:
         """Return the refusal of a program that has raised `error` in a trial."""
         trial = self._trial if self._trial and self._trial.has_begun and self.is_in_trial else None
         self._substitution.close()
+        self._end_state_reads()
         self.guard.recorder.close()
         executor, model = self._core._executor, self._model
         if error is None:
@@ -270,4 +321,4 @@ class StepTrials:
         if trial and isinstance(error, Exception) and not isinstance(error, EpochfenceError):
             finding = f"a repetition of the step with the initial value has raised {error!r}"
             return create_refusal(trial.reset_paths, finding) if trial.reset_paths else None
-        return None
+        return self._refusal if error is None or isinstance(error, SystemExit) else None
