@@ -125,6 +125,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Detecting a program's undeclared state](undeclared-state-checks.md)
 - [Refusing a process that lacks a changed module attribute](module-attribute-trials.md)
 - [A changed attribute, mode, counter or generator was lost in a fault](stale-module-attributes.md)
+- [A model that was saved before a `break` was one step old](break-saved-previous-model.md)
+- [A restart before a statistic's first read was refused](statistic-refused-before-its-first-read.md)
 - [Trials after stale reads](stale-read-trials.md)
 - [A hook or an optimizer saved steps that no replay could repeat](unreplayable-updates.md)
 - [The probe of updates missed samplers, tensors' attributes, shared values and outside modules](probe-missed-variables.md)
@@ -380,6 +382,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [An exception in a drained group's cleanup gave exit code 0](drained-cleanup-error-exited-zero.md)
 - [An orderly stop left no seal](stop-left-no-seal.md)
 - [An orderly stop skipped its last upload](stop-skipped-last-upload.md)
+- [SIGTERM to a service in an outage of the store stalled the job](shutdown-in-an-outage-stalled-the-job.md)
 - [Another run's service took over a job](other-run-took-over-a-job.md)
 - [Closing groups did not wait for a group in an earlier stage](earlier-stage-missed-the-last-step.md)
 - [Consecutive commands deadlocked after the service's machine rebooted](repeated-command-kept-the-service.md)
@@ -409,6 +412,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A bit that flipped in a stored gradient was saved](corrupt-gradient-saved.md)
 - [A changed buffer with an infinity stalled the job](infinite-buffer-stalls.md)
 - [A common seed made streams equal](common-seed-duplicated-streams.md)
+- [Streams that differ only by a tag shared one order](tagged-streams-shared-one-order.md)
 - [A continuing job trained on skipped batches](skipped-batches-return-in-a-chain.md)
 - [A continuing job warmed up on a skipped batch](warm-up-on-a-skipped-batch.md)
 - [A dataset that grew was trained on its first length](dataset-length-change-ignored.md)
