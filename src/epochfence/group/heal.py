@@ -41,6 +41,7 @@ class HealDriver:
         self._target: StepValue | None = None
         """The ranks' target. It stops at the first step that ends the iteration."""
         self._target_warmup: Warmup | None = None
+        self._spooled_step = NO_STEP
         self._is_target_saved = False
         self._positions: dict[int, ranks.RankPosition] = {}
         self._reported: Position | None = None
@@ -237,6 +238,13 @@ class HealDriver:
         self._context.broadcast_command(command)
         return True
 
+    def _spool_updates(self, newest: StepValue) -> None:
+        """Keep the target, on which all ranks warm up. The sources delete updates meanwhile."""
+        assert self._target is not None
+        if newest.step > max(self._spooled_step, self._target.step):
+            self._spooled_step = newest.step
+            self._context.broadcast_command(Follow(newest, is_replayed=False))
+
     def advance(self) -> None:
         context, newest = self._context, self._newest_target
         if not self._rollback.is_complete:
@@ -252,7 +260,7 @@ class HealDriver:
                 and not self._start_warmup(self._opening)
                 and self._has_installed_state
             ):
-                pass  # The ranks replay to one target, so that all warm up on the same step.
+                self._spool_updates(newest)
             elif self._target and self._target.step < min(newest.step, final_step):
                 self._target, self._target_warmup = newest, self._warmup_request
                 context.broadcast_command(Follow(newest))

@@ -6,6 +6,7 @@ from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from epochfence.healing.provisional import FinishedSpans, ReductionOutput
+from epochfence.protocol.records import Stripe
 from epochfence.state.manifest import ChunkSet, Manifest
 from epochfence.state.shard import Shard
 from epochfence.state.update import Update
@@ -15,6 +16,7 @@ from epochfence.storage.stripe_file import StripeFile
 MAX_RECENT_UPDATE_COUNT = 64
 MIN_RECENT_UPDATE_BYTES = 16 << 20
 MIN_QUEUE_FILLING_BYTES = 1 << 20
+MAX_CACHED_MANIFEST_COUNT, MAX_CACHED_MANIFEST_BYTES = 256, 1 << 20
 
 
 class Copy(NamedTuple):
@@ -22,6 +24,12 @@ class Copy(NamedTuple):
 
     holder: ChunkSet | StripeFile
     locations: dict[int, memoryview] | dict[int, int]
+
+
+def select_copy(copies: list[Copy], index: int, copy_index: int) -> int:
+    """Return the position in `copies` of the one that serves chunk `index`."""
+    candidates = [number for number, copy in enumerate(copies) if index in copy.locations]
+    return candidates[copy_index % len(candidates)]
 
 
 class Catalog:
@@ -32,7 +40,8 @@ class Catalog:
         self._lock = threading.Lock()
         self._recent_updates: deque[Update] = deque(maxlen=MAX_RECENT_UPDATE_COUNT)
         self._published: WeakValueDictionary[str, ChunkSet] = WeakValueDictionary()
-        self._last_manifest: Manifest | None = None
+        self._manifests: dict[str, Manifest] = {}
+        """The most recently found ones. Many learners ask for the same updates."""
         self._reduction: ReductionOutput | None = None
         self.is_scattering = False
         """An all-reduce has started early, and has no output yet."""
@@ -88,14 +97,26 @@ class Catalog:
         return self._shard.find_chunk_sets(checksum) if self._shard else []
 
     def find_manifest(self, checksum: str) -> Manifest | None:
-        if (cached := self._last_manifest) is not None and cached.checksum == checksum:
+        if (cached := self._manifests.get(checksum)) is not None:
             return cached
         if (reduction := self._reduction) and reduction.manifest.checksum == checksum:
             return reduction.manifest
         chunk_sets = self._find_chunk_sets(checksum)
         manifest = chunk_sets[0].manifest if chunk_sets else self._store.read_manifest(checksum)
-        self._last_manifest = manifest or cached
+        if manifest is not None:
+            self._cache_manifest(manifest)
         return manifest
+
+    def _cache_manifest(self, manifest: Manifest) -> None:
+        with self._lock:
+            self._manifests[manifest.checksum] = manifest
+            fitting_count = MAX_CACHED_MANIFEST_BYTES // len(manifest.encoding)
+            while len(self._manifests) > max(1, min(MAX_CACHED_MANIFEST_COUNT, fitting_count)):
+                del self._manifests[next(iter(self._manifests))]
+
+    def find_stripe(self, checksum: str) -> Stripe | None:
+        """Return the stripe of the object's newest file."""
+        return next((entry.stripe for entry in self._store.find_stripe_files(checksum)), None)
 
     def find_copies(self, manifest: Manifest) -> list[Copy]:
         """Return memory before disk: a pin releases a chunk only after the file has it."""

@@ -5,7 +5,7 @@ import random
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from queue import Empty, Queue
@@ -16,7 +16,9 @@ from epochfence.healing.exchange import Exchange
 from epochfence.healing.messages import MAX_REQUEST_CHUNK_COUNT, Request, TransferTag, expand_ranges
 from epochfence.healing.pacing import LinkEstimate, RateLimiter
 from epochfence.healing.receive_window import ReceiveWindow
-from epochfence.protocol.records import Address
+from epochfence.healing.runner import ExchangeRunner
+from epochfence.healing.sources import SourceIndex
+from epochfence.protocol.records import Address, Stripe
 from epochfence.state.layout import copy_memory
 from epochfence.state.manifest import Manifest, decode_manifest
 from epochfence.state.saved_copy import Staging
@@ -24,12 +26,16 @@ from epochfence.storage.parity import get_first_parity, get_symbol_limit
 from epochfence.storage.stripe_file import StripeFile
 
 LOCAL_RETRY_SECONDS = 1.0
-TICK_SECONDS = 0.005
+TICK_SECONDS, LONG_TICK_SECONDS = 0.005, 0.04
+"""The latter applies while a download only waits for responses."""
 MAX_EXCHANGE_COUNT = 32
 FULL_WINDOW_STREAM_COUNT = 3
 FIRST_PROBE_COUNT, PROBE_CONCURRENCY = 2, 6
+PREFETCH_SOURCE_COUNT = 32
+"""All members finish the same chunks, so a prefetch probes further sources only slowly."""
 MIN_BACKOFF_SECONDS, MAX_BACKOFF_SECONDS = 0.01, 0.25
 REFRESH_SECONDS = 0.1
+MAX_PROBE_BYTES = 1 << 20
 RECEIVING_FACTOR = 4
 """A request whose bytes still arrive is overdue this many times later."""
 SLOW_SOURCE_SECONDS = 20.0
@@ -55,12 +61,12 @@ class DownloadContext(Protocol):
 
     transfer: Transfer | None
     client_id: int
-    useful_addresses: frozenset[Address]
+    sources: SourceIndex
+    runner: ExchangeRunner
     missing: dict[str, str]
     window: ReceiveWindow
 
     def is_remote(self, address: Address) -> bool: ...
-    def start_exchange(self, exchange: Exchange, on_done: Callable[[Exchange], None]) -> None: ...
     def count_received(self, manifest: Manifest, byte_count: int, rejected_count: int) -> None: ...
     def read_local_manifest(self, checksum: str) -> Manifest | None: ...
     def read_local_chunks(self, staging: Staging) -> None: ...
@@ -76,8 +82,6 @@ class _Source:
     is_probed: bool = False
     is_learner: bool = False
     is_contended: bool = False
-    has_lost_offer: bool = False
-    """It offered chunks until its last request failed, so it is probed before the others."""
     query_time: float = -math.inf
     """The start of the request that determined `available`."""
     first_timeout_time: float | None = None
@@ -121,6 +125,8 @@ class Download:
         waits_for_slow_sources: bool,
     ) -> None:
         self.manifests: list[Manifest] = []
+        self.stripes: tuple[Stripe | None, ...] = ()
+        """What the source of `manifests` has stored of each."""
         self._fetcher = fetcher
         self._checksum = checksum
         self._cancelled = cancelled
@@ -130,6 +136,19 @@ class Download:
         self._waits_for_slow_sources = waits_for_slow_sources
         self._transfer: Transfer | None = None
         self._sources: dict[Address, _Source] = {}
+        """Those that were sent a request. No step of a successful download iterates over all."""
+        self._unasked: dict[Address, None] = {}
+        """The other sources, in the order of their probes."""
+        self._offering: dict[Address, _Source] = {}
+        """It includes each source that offers a needed chunk."""
+        self._lost_offers: dict[Address, _Source] = {}
+        """They offered chunks until their last request failed, so they are probed first."""
+        self._stripe_count = 0
+        """The number of the object's holders, once a file has shown it."""
+        self._is_prefetch = False
+        self._update_count = 1
+        self._is_exhausted = False
+        """No responsive source offers a needed chunk, and each has been asked."""
         self._exchanges: list[Exchange] = []
         # In CPython 3.11, SimpleQueue.get blocks forever if its timeout expires at a wake-up.
         self._finished: Queue[Exchange] = Queue()
@@ -161,7 +180,14 @@ class Download:
     def prefetch_chunks(self, staging: Staging, is_saved: Callable[[], bool]) -> None:
         """Fill the provisional `staging` until `is_saved()`. Requests may then still be running."""
         self._adopt_staging(staging)
+        self._is_prefetch = True
         self._run_until(is_saved)
+
+    def fetch_bundle(self, staging: Staging, update_count: int, stripe_count: int) -> None:
+        """Fill `staging` with those chunks of a bundle that responsive sources offer."""
+        self._update_count, self._stripe_count = update_count, stripe_count
+        self._adopt_staging(staging)
+        self._run_until(lambda: not self._needed or self._is_exhausted)
 
     def adopt_requests(self, prefetch: "Download") -> None:
         """Take over the requests of `prefetch`, so that neither bytes nor connections are lost."""
@@ -171,6 +197,7 @@ class Download:
             address: _Source(address, source.available)
             for address, source in prefetch._sources.items()
         }
+        self._unasked, self._offering = prefetch._unasked, self._sources.copy()
 
     def _adopt_staging(self, staging: Staging) -> None:
         self._staging, self._manifest_count = staging, 0
@@ -181,14 +208,17 @@ class Download:
 
     def _create_decoder(self, *, has_remote_parities: bool) -> None:
         entries = self._fetcher.find_local_files(self._checksum)
+        if entries and entries[0].is_update and entries[0].stripe.data_count == 1:
+            self._stripe_count = self._stripe_count or entries[0].stripe.count
         has_parities = has_remote_parities or any(each.stripe.data_count > 1 for each in entries)
-        if self._staging and has_parities:
+        if self._staging and has_parities and self._update_count == 1:
             self._decoder = Decoder(self._staging, entries)
 
     def close(self) -> None:
-        """Stop all chunk requests. Probes run to their end, which keeps their connections."""
+        """Stop all requests. Small probes run to their end, which keeps their connections."""
+        is_large = any(len(each.encoding) > MAX_PROBE_BYTES for each in self.manifests[:1])
         for exchange in self._exchanges:
-            if exchange.request.chunks:
+            if exchange.request.chunks or (is_large and exchange.request.manifest_count):
                 exchange.cancel_request()
 
     def _run_until(self, is_done: Callable[[], bool]) -> None:
@@ -196,10 +226,11 @@ class Download:
             if self._cancelled.is_set() or (self._staging and self._staging.is_revoked):
                 raise DownloadCancelledError
             self._adopt_transfer()
+            timeout = TICK_SECONDS
             if self._transfer is not None and (self._needed or self._staging is None):
-                self._schedule_requests(time.monotonic())
+                timeout = self._schedule_requests(time.monotonic())
             with suppress(Empty):
-                self._finish_exchange(self._finished.get(timeout=TICK_SECONDS))
+                self._finish_exchange(self._finished.get(timeout=timeout))
                 while not self._finished.empty():
                     self._finish_exchange(self._finished.get())
             self._retry_local_reads(time.monotonic())
@@ -228,15 +259,38 @@ class Download:
             return
         self._transfer = transfer
         is_same = previous is not None and transfer is not None and previous.tag == transfer.tag
-        kept = self._sources if is_same else {}
-        addresses = list(transfer.addresses) if transfer else []
-        _generator.shuffle(addresses)
-        addresses.sort(key=lambda address: address not in self._fetcher.useful_addresses)
-        addresses.sort(key=self._fetcher.is_remote)
-        self._sources = {address: kept.get(address) or _Source(address) for address in addresses}
+        kept, fetcher = self._sources if is_same else {}, self._fetcher
+        addresses = transfer.addresses if transfer else ()
+        addresses_in_order = fetcher.sources.order_addresses(addresses, fetcher.is_remote)
+        self._unasked = dict.fromkeys(addresses_in_order)
+        self._sources = {a: source for a, source in kept.items() if a in self._unasked}
+        for address in self._sources:
+            del self._unasked[address]
+        self._offering, self._lost_offers = self._sources.copy(), {}
         for exchange in self._exchanges:
-            if not is_same or exchange.address not in self._sources:
+            if exchange.address not in self._sources:
                 exchange.cancel_request()
+
+    def _add_source(self, address: Address) -> _Source:
+        del self._unasked[address]
+        source = self._sources[address] = _Source(address)
+        return source
+
+    def _find_holder(self, chunks: set[int]) -> tuple[Address, frozenset[int]] | None:
+        """Return an unasked source whose stripe of an earlier object had some of `chunks`."""
+        if not self._stripe_count or self._decoder is not None:
+            return None
+        return self._fetcher.sources.find_holder(
+            self._stripe_count, self.manifests[0].chunk_count, chunks, self._unasked
+        )
+
+    def _add_holder(self, chunks: set[int]) -> _Source | None:
+        """The holder needs no probe, since the response to a request also lists its chunks."""
+        if (holder := self._find_holder(chunks)) is None:
+            return None
+        source = self._offering[holder[0]] = self._add_source(holder[0])
+        source.available = set(holder[1])
+        return source
 
     def _find_stragglers(self, now: float) -> list[Exchange]:
         """Return the slow last requests. Beside an all-reduce, a TCP flow can starve for seconds.
@@ -259,9 +313,10 @@ class Download:
         stragglers = self._find_stragglers(now)
         for exchange in self._exchanges:
             seconds = now - exchange.start_time
+            # Another probe would only receive the same manifest.
+            is_late = seconds > RECEIVING_FACTOR * threshold_seconds and exchange.request.chunks
             if exchange in stragglers or (
-                seconds > threshold_seconds
-                and (seconds > RECEIVING_FACTOR * threshold_seconds or not exchange.is_receiving())
+                seconds > threshold_seconds and (is_late or not exchange.is_receiving())
             ):
                 overdue.append(exchange)
                 threshold_seconds *= 1.5 if exchange.request.chunks else 1
@@ -283,8 +338,10 @@ class Download:
         """Report `uncovered` as missing once each source was asked after its last change."""
         if uncovered != self._uncovered:
             self._uncovered, self._uncovered_time = uncovered, now
-        is_pending = any(self._is_answer_pending(each, now) for each in self._sources.values())
-        self._report_missing(set() if is_pending else uncovered)
+        is_missing = uncovered != set() and not (
+            self._unasked or any(self._is_answer_pending(s, now) for s in self._sources.values())
+        )
+        self._report_missing(uncovered if is_missing else set())
 
     def _replace_absent_chunks(self, stalled: set[Address]) -> None:
         """Decode what the parities give, and choose those for the chunks that no source sends."""
@@ -294,7 +351,8 @@ class Download:
         timely = [each for each in self._sources.values() if each.address not in stalled]
         self._needed.intersection_update(range(self._staging.manifest.chunk_count))
         self._rebuilt = set()
-        if all(source.query_time > -math.inf for source in timely):
+        is_asked = self._fetcher.sources.unresponsive.issuperset(self._unasked)
+        if is_asked and all(source.query_time > -math.inf for source in timely):
             self._rebuilt, parities = self._decoder.plan_rows(
                 self._needed,
                 set().union(*(source.available for source in timely)),
@@ -302,25 +360,52 @@ class Download:
             )
             self._needed |= parities
 
-    def _schedule_requests(self, now: float) -> None:
+    def _schedule_requests(self, now: float) -> float:
+        """Return the seconds after which to repeat this, unless an exchange finishes earlier."""
         self._fetcher.window.update_window()
         overdue = self._find_overdue(now)
         stalled = {exchange.address for exchange in overdue}
         if self._decoder is not None:
             self._replace_absent_chunks(stalled)
+            self._offering = self._sources  # Any parity may become needed.
         requested = self._needed - self._rebuilt
-        offering = [each for each in self._sources.values() if each.available & requested]
+        offering = [s for s in self._offering.values() if not s.available.isdisjoint(requested)]
+        if self._staging is not None:
+            self._offering = {source.address: source for source in offering}
         uncovered = requested.difference(*(source.available for source in offering))
         self._report_uncovered(uncovered if self.manifests else None, now)
-        is_starved = not self.manifests or bool(uncovered)
+        is_starved = not self.manifests
         if self._staging is not None:
-            is_starved |= self._request_chunks(now, offering, overdue)
-        self._probe_sources(now, overdue, is_starved, len(offering))
-        self._fetcher.useful_addresses -= stalled
+            is_starved = self._request_chunks(now, offering, overdue)
+            uncovered.difference_update(*(source.available for source in offering))
+            is_starved = is_starved or (bool(uncovered) and not self._find_holder(uncovered))
+        self._probe_sources(now, overdue, is_starved, len(offering), has_uncovered=bool(uncovered))
+        self._fetcher.sources.unresponsive.update(
+            exchange.address for exchange in overdue if exchange.response is None
+        )
         if now - self._corruption_reset_time > CORRUPTION_MEMORY_SECONDS:
             self._corruption_reset_time = now
             for source in self._sources.values():
                 source.corruption_counts.clear()
+        self._is_exhausted = not offering and self._has_asked_responsive_sources(overdue)
+        is_polling = self._is_prefetch or self._limiter or (is_starved and not self._unasked)
+        is_polling = is_polling or any(source.request_time > now for source in offering)
+        return LONG_TICK_SECONDS if self._exchanges and not is_polling else TICK_SECONDS
+
+    def _has_asked_responsive_sources(self, overdue: list[Exchange]) -> bool:
+        awaited = (self._sources.get(e.address) for e in self._exchanges if e not in overdue)
+        return self._fetcher.sources.unresponsive.issuperset(self._unasked) and all(
+            source is None or source.is_probed for source in awaited
+        )
+
+    def _may_start_exchange(self, overdue: list[Exchange], address: Address | None = None) -> bool:
+        """One exchange may wait for a thread, so that each download gets its share of them."""
+        runner = self._fetcher.runner
+        if len(self._exchanges) >= MAX_EXCHANGE_COUNT:
+            return False
+        if address in self._fetcher.sources.unresponsive:
+            return runner.has_idle_thread(is_unresponsive=True) or not self._exchanges
+        return runner.has_idle_thread() or len(self._exchanges) == len(overdue)
 
     def _request_chunks(self, now: float, offering: list[_Source], overdue: list[Exchange]) -> bool:
         """Fill the free streams. Returns True if one stays free for lack of a source."""
@@ -329,13 +414,13 @@ class Download:
         stalled = {exchange.address for exchange in overdue}
         ready = [s for s in offering if s.request_time <= now and s.address not in stalled]
         # The first source to answer does not get all the work while others are yet to be asked.
-        has_unprobed = any(
-            not (source.is_probed or source.address in stalled) for source in self._sources.values()
+        is_spread = len(offering) < self._link.stream_count and (
+            bool(self._unasked)
+            or any(not (s.is_probed or s.address in stalled) for s in self._sources.values())
         )
-        is_spread = has_unprobed and len(offering) < self._link.stream_count
         load_limit = 2 if is_spread else MAX_EXCHANGE_COUNT
         requested = self._needed - self._rebuilt
-        while len(self._exchanges) < MAX_EXCHANGE_COUNT:
+        while self._may_start_exchange(overdue):
             streams = [each for each in self._exchanges if each.request.chunks]
             timely = [each for each in streams if each not in overdue]
             unclaimed = requested.difference(*(each.request.chunks for each in streams))
@@ -351,11 +436,15 @@ class Download:
                 return False
             loads = Counter(each.address for each in streams)
             usable = [s for s in ready if loads[s.address] < (1 if s.is_contended else load_limit)]
-            pool = unclaimed
-            if not (candidates := [source for source in usable if source.available & pool]):
-                pool = claimable
-                if not (candidates := [source for source in usable if source.available & pool]):
-                    return True
+            for pool in (unclaimed, claimable):
+                if candidates := [s for s in usable if not s.available.isdisjoint(pool)]:
+                    break
+                if pool and (holder := self._add_holder(pool)):
+                    offering.append(holder)
+                    ready += (candidates := [holder])
+                    break
+            else:
+                return True
             if not all(s.is_learner or is_remote(s.address) for s in candidates):
                 # Remote chunks would delay the all-reduce of the members on this machine.
                 candidates = [s for s in candidates if not is_remote(s.address)]
@@ -381,7 +470,7 @@ class Download:
         least_served = set() if source.is_learner else candidates & source.least_served
         candidates = least_served or candidates
         holder_counts: Counter[int] = Counter()
-        for other in offering:
+        for other in offering if len(candidates) > count else ():
             if len(other.available) < manifest.chunk_count:
                 holder_counts.update(other.available & candidates)
         # Rarest first. Ties follow a random rotation, which keeps a batch contiguous.
@@ -399,6 +488,7 @@ class Download:
             chunks=indexes,
             is_conditional=bool(least_served),
             copy_index=source.corruption_counts[indexes[0]],
+            update_count=self._update_count,
         )
         self._start_exchange(
             Exchange(
@@ -410,35 +500,84 @@ class Download:
             )
         )
 
+    def _iterate_unasked(self, *, has_uncovered: bool) -> Iterator[Address]:
+        """Yield the next address to probe, for as long as the caller probes it."""
+        index = self._fetcher.sources
+        while self._unasked:
+            # A known holder is asked for its chunks once they are needed.
+            stripe_count = self._stripe_count if has_uncovered else 0
+            useful = (
+                address
+                for address in self._unasked
+                if address not in index.unresponsive and not index.has_stripe(address, stripe_count)
+            )
+            yield next(useful, None) or next(iter(self._unasked))
+
+    def _iterate_due_sources(self, now: float, *, has_uncovered: bool) -> Iterator[Address]:
+        """Yield the addresses in the order of their probes."""
+
+        def list_due(sources: dict[Address, _Source]) -> list[Address]:
+            busy = {exchange.address for exchange in self._exchanges}
+            due = [s for s in sources.values() if s.probe_time <= now and s.address not in busy]
+            return [source.address for source in sorted(due, key=lambda s: s.probe_time)]
+
+        yield from list_due(self._lost_offers)
+        if self._has_enough_sources:
+            yield from list_due(self._sources)
+        yield from self._iterate_unasked(has_uncovered=has_uncovered)
+        yield from list_due(self._sources)
+
+    @property
+    def _has_enough_sources(self) -> bool:
+        return self._is_prefetch and len(self._sources) >= PREFETCH_SOURCE_COUNT
+
     def _probe_sources(
-        self, now: float, overdue: list[Exchange], is_starved: bool, offering_count: int
+        self,
+        now: float,
+        overdue: list[Exchange],
+        is_starved: bool,
+        offering_count: int,
+        *,
+        has_uncovered: bool,
     ) -> None:
         assert self._transfer is not None
         probe_count = sum(not e.request.chunks and e not in overdue for e in self._exchanges)
-        busy = {exchange.address for exchange in self._exchanges}
-        due = [s for s in self._sources.values() if s.probe_time <= now and s.address not in busy]
         has_unclaimed = self._needed.difference(*(e.request.chunks for e in self._exchanges))
         lacks_sources = offering_count + probe_count < self._link.stream_count
         is_exploring = is_starved or (lacks_sources and bool(has_unclaimed))
         has_answer = any(source.is_probed for source in self._sources.values())
         probe_limit = PROBE_CONCURRENCY if has_answer else FIRST_PROBE_COUNT
-        for source in sorted(due, key=lambda s: (not s.has_lost_offer, s.probe_time)):
-            if probe_count >= probe_limit or len(self._exchanges) >= MAX_EXCHANGE_COUNT:
+        interval_seconds = TICK_SECONDS if is_starved else REFRESH_SECONDS
+        is_due = now - self._last_probe_time >= interval_seconds
+        if probe_count >= probe_limit or not (is_exploring or is_due):
+            return
+        for address in self._iterate_due_sources(now, has_uncovered=has_uncovered):
+            if probe_count >= probe_limit or not self._may_start_exchange(overdue):
                 return
-            if source.is_probed or not is_exploring:
-                if now - self._last_probe_time < (TICK_SECONDS if is_starved else REFRESH_SECONDS):
+            if not self._may_start_exchange(overdue, address):
+                if address in self._unasked:
                     return
-                self._last_probe_time = now
+                continue
+            source = self._sources.get(address)
+            if (source and source.is_probed) or not is_exploring or self._has_enough_sources:
+                if not is_due:
+                    return
+                self._last_probe_time, is_due = now, False
+            source = source or self._add_source(address)
             tag, client_id = self._transfer.tag, self._fetcher.client_id
-            request = Request(tag, client_id, self._checksum, self._manifest_count)
-            self._start_exchange(
-                Exchange(source.address, request, timeout_count=source.timeout_count)
+            request = Request(
+                tag,
+                client_id,
+                self._checksum,
+                self._manifest_count,
+                update_count=self._update_count,
             )
+            self._start_exchange(Exchange(address, request, timeout_count=source.timeout_count))
             probe_count += 1
 
     def _start_exchange(self, exchange: Exchange) -> None:
         self._exchanges.append(exchange)
-        self._fetcher.start_exchange(exchange, self._finished.put)
+        self._fetcher.runner.start_exchange(exchange, self._finished.put)
 
     def _finish_exchange(self, exchange: Exchange) -> None:
         self._exchanges.remove(exchange)
@@ -458,10 +597,13 @@ class Download:
         timeout_time = source.first_timeout_time or exchange.start_time
         source.first_timeout_time = timeout_time if exchange.has_timed_out else None
         source.timeout_count += exchange.has_timed_out
-        source.has_lost_offer = exchange.has_failed and bool(previous)
+        self._lost_offers.pop(source.address, None)
+        if exchange.has_failed and previous:
+            self._lost_offers[source.address] = source
         source.available = set()
         if response is not None and not self.manifests:
-            self._decode_manifests(response.manifests)
+            self._decode_manifests(exchange.manifest_encodings)
+            self.stripes = response.stripes
         if response is None or exchange.has_failed or not self.manifests:
             source.back_off(now)
             return
@@ -471,12 +613,18 @@ class Download:
             range(chunk_count, get_first_parity(chunk_count)),
             (i for i, count in source.corruption_counts.items() if count >= MAX_CORRUPTION_COUNT),
         )
+        self._offering[source.address] = source
+        for stripe in dict.fromkeys(reversed(response.stripes)):
+            if stripe is not None and stripe.data_count == 1:
+                self._fetcher.sources.record_stripe(source.address, stripe)
+                if stripe == response.stripes[0]:
+                    self._stripe_count = stripe.count
         if self._decoder is None and max(source.available, default=0) >= chunk_count:
             self._create_decoder(has_remote_parities=True)
         source.least_served = expand_ranges(response.least_served, chunk_count)
         source.is_learner, source.is_contended = response.is_learner, response.is_contended
         if response.is_reducing and not response.is_contended:
-            self._link.record_reduce(len(self._sources))
+            self._link.record_reduce(len(self._sources) + len(self._unasked))
         if exchange.verified or (not exchange.request.chunks and source.available - previous):
             source.backoff_seconds = MIN_BACKOFF_SECONDS
             source.probe_time = now + MIN_BACKOFF_SECONDS
@@ -485,7 +633,7 @@ class Download:
             if not exchange.request.chunks:
                 source.request_time = now
 
-    def _decode_manifests(self, encodings: tuple[bytes, ...]) -> None:
+    def _decode_manifests(self, encodings: list[bytes]) -> None:
         checksum = self._checksum
         for encoding in encodings:
             if (manifest := decode_manifest(encoding, checksum)) is None:
@@ -508,7 +656,7 @@ class Download:
             self._link.record_request(
                 exchange.received_bytes, exchange.duration_seconds, is_shared=is_shared
             )
-            self._fetcher.useful_addresses |= {exchange.address}
+            self._fetcher.sources.useful.add(exchange.address)
         chunks = {i: view for i, view in exchange.verified.items() if i < manifest.chunk_count}
         if self._decoder is not None and (source := self._sources.get(exchange.address)):
             for index in exchange.verified.keys() - chunks.keys():

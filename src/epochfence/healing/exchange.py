@@ -9,7 +9,13 @@ from collections.abc import Callable
 from contextlib import ExitStack
 
 from epochfence.errors import ProtocolError, RefusedError
-from epochfence.healing.messages import INTACT_TRAILER, OVERWRITTEN_TRAILER, Request, Response
+from epochfence.healing.messages import (
+    INTACT_TRAILER,
+    OVERWRITTEN_TRAILER,
+    SMALL_REQUEST_BYTES,
+    Request,
+    Response,
+)
 from epochfence.healing.receive_window import ReceiveWindow
 from epochfence.protocol.records import Address
 from epochfence.state.memory import allocate_buffer, shorten_switch_interval
@@ -21,12 +27,14 @@ from epochfence.transport.encryption import get_decryptor
 from epochfence.transport.framing import MAX_FRAME_BYTES
 from epochfence.transport.handshake import Channel
 from epochfence.transport.sockets import connect_blocking
+from epochfence.transport.stream import receive_exactly
 from epochfence.transport.tcp_progress import read_tcp_progress
 
 logger = logging.getLogger(__name__)
 SILENCE_TIMEOUT_SECONDS = 3
 MAX_TIMEOUT_DOUBLINGS = 2
-MAX_IDLE_CONNECTION_COUNT = 128
+MAX_IDLE_CONNECTION_COUNT = 320
+"""Each of the 256 chunks of an update may have a source of its own."""
 MAX_CACHED_REQUEST_BYTES = 4 << 20
 """The chunks of a larger request leave the CPU's cache before they are verified."""
 RECEIVING_TIMEOUT_MS = 300
@@ -40,16 +48,21 @@ class ConnectionPool:
         """This machine's address in the latest connection."""
         self._token = token
         self._lock = threading.Lock()
-        self._idle: dict[socket.socket, Address] = {}
+        self._idle: dict[Address, list[socket.socket]] = {}
+        """The last address has the most recently released connection."""
+        self._idle_count = 0
         self._is_closed = False
 
     def take_idle(self, address: Address) -> socket.socket | None:
         with self._lock:
-            for connection, peer in reversed(self._idle.items()):
-                if peer == address:
-                    del self._idle[connection]
-                    return connection
-        return None
+            return self._pop_idle(address, -1) if address in self._idle else None
+
+    def _pop_idle(self, address: Address, index: int) -> socket.socket:
+        connection = self._idle[address].pop(index)
+        self._idle_count -= 1
+        if not self._idle[address]:
+            del self._idle[address]
+        return connection
 
     def open_connection(self, address: Address, timeout: int) -> socket.socket:
         connection = connect_blocking(address, Channel.CHUNKS, self._token, timeout)
@@ -60,17 +73,18 @@ class ConnectionPool:
 
     def release_connection(self, address: Address, connection: socket.socket) -> None:
         with self._lock:
-            self._idle[connection] = address
-            if self._is_closed or len(self._idle) > MAX_IDLE_CONNECTION_COUNT:
-                oldest = next(iter(self._idle))
-                del self._idle[oldest]
-                self.window.close_connection(oldest)
+            self._idle[address] = [*self._idle.pop(address, ()), connection]
+            self._idle_count += 1
+            self._close_surplus()
+
+    def _close_surplus(self) -> None:
+        while self._idle_count > (0 if self._is_closed else MAX_IDLE_CONNECTION_COUNT):
+            self.window.close_connection(self._pop_idle(next(iter(self._idle)), 0))
 
     def close(self) -> None:
         with self._lock:
             self._is_closed = True
-            while self._idle:
-                self.window.close_connection(self._idle.popitem()[0])
+            self._close_surplus()
 
 
 class Exchange:
@@ -99,6 +113,9 @@ class Exchange:
         self.latency_seconds = 0.0
         """From the request to the response's header."""
         self.response: Response | None = None
+        self.manifest_encodings: list[bytes] = []
+        self.is_expired = False
+        """The source has been silent for the whole timeout."""
         self.has_failed = self.has_timed_out = False
         """A source's own timeout shows as a closed connection. A dead source refuses the next."""
         self.is_interrupted = False
@@ -135,10 +152,16 @@ class Exchange:
         if not self.is_duplicate:
             staging.chunks.update(self.verified)
 
+    def skip_request(self, *, has_timed_out: bool) -> None:
+        """Fail without sending the request."""
+        self.has_failed, self.has_timed_out, self._staging = True, has_timed_out, None
+
     def run_request(self, pool: ConnectionPool, on_done: Callable[["Exchange"], None]) -> None:
         self._window = pool.window
         try:
             self.has_failed = True
+            if self.is_interrupted:
+                return
             if (connection := pool.take_idle(self.address)) is not None:
                 try:
                     set_kernel_timeouts(connection, self._timeout, self._timeout)
@@ -152,7 +175,8 @@ class Exchange:
             self.has_failed = False
         except (OSError, RefusedError) as error:
             is_closed = isinstance(error, ConnectionError) and error.errno != errno.ECONNREFUSED
-            self.has_timed_out = is_closed or isinstance(error, TimeoutError | BlockingIOError)
+            self.is_expired = isinstance(error, TimeoutError | BlockingIOError)
+            self.has_timed_out = is_closed or self.is_expired
             logger.debug("chunk request to %s failed: %r", self.address, error)
         finally:
             self._staging = None
@@ -171,6 +195,8 @@ class Exchange:
             send_frame(connection, self.request)
             self.response = receive_frame(connection, Response, MAX_FRAME_BYTES)
             self.latency_seconds = time.monotonic() - send_time
+            for length in self.response.manifest_lengths:
+                self.manifest_encodings.append(receive_exactly(connection, length))
             if self.response.chunks:
                 self._receive_chunks(connection, self.response.chunks)
             is_reusable = True
@@ -192,9 +218,9 @@ class Exchange:
             views = [allocate_buffer(manifest.get_chunk_bytes(index)).data for index in indexes]
         else:
             views = [staging.targets[index] for index in indexes]
-        trailer = bytearray(len(INTACT_TRAILER))
+        trailer, byte_count = bytearray(len(INTACT_TRAILER)), sum(map(len, views))
         if decryptor := get_decryptor(connection):
-            decryptor.set_cache_bypass(sum(map(len, views)) > MAX_CACHED_REQUEST_BYTES)
+            decryptor.set_cache_bypass(byte_count > MAX_CACHED_REQUEST_BYTES)
 
         def receive_part(part: list[memoryview]) -> int:
             byte_count = self._window.receive_buffers(connection, part)
@@ -202,7 +228,8 @@ class Exchange:
             return byte_count
 
         with ExitStack() as stack:
-            stack.enter_context(shorten_switch_interval())  # Each read needs the GIL.
+            if byte_count > SMALL_REQUEST_BYTES:
+                stack.enter_context(shorten_switch_interval())  # Each read needs the GIL.
             stack.enter_context(self._write_lock)
             stack.enter_context(staging.register_writer(self.cancel_request))
             if self.is_interrupted:

@@ -1,5 +1,6 @@
 """Fetches the updates after a base step ahead of their replay."""
 
+import math
 import threading
 import time
 from collections.abc import Callable, Sized
@@ -10,6 +11,7 @@ from epochfence.healing.fetcher import Fetcher, FetchScope
 from epochfence.healing.history import History
 from epochfence.healing.provisional import count_dense_bytes
 from epochfence.healing.spool import Spool
+from epochfence.protocol.erasure_code import MAX_CODED_HOLDER_COUNT
 from epochfence.state.manifest import Manifest
 from epochfence.state.saved_copy import Staging
 from epochfence.state.update import Update
@@ -18,6 +20,9 @@ FETCH_THREAD_COUNT = 8
 """An update takes two round trips. The spool's budget allows fewer fetches of large ones."""
 SLOW_FETCH_SECONDS, MAX_SLOW_FETCH_COUNT = 3.0, 2
 """More fetches on a slow link would delay the next replay until the transfer's lease expires."""
+MAX_BUNDLE_UPDATE_COUNT, MAX_BUNDLE_SECONDS = 32, 5.0
+UNBUNDLED_STEP_COUNT = 2
+"""The newest updates are fetched alone, since the time of such a fetch determines a hold."""
 MIN_PREFETCH_SECONDS, MIN_PREFETCH_BYTES = 0.1, 1 << 20
 """A faster or smaller update is fetched after its commit, which spares the sources the probes."""
 COPY_PRIORITY_SECONDS = 1.0
@@ -52,8 +57,8 @@ class UpdateFeed:
         self._on_error = on_error
         self._replay_step = self._fetch_step = base_step + 1
         self._pending: set[int] = set()
-        self._initial_backlog: int | None = None
-        """The number of updates that were left when the replay started."""
+        self._initial_backlog: float | None = None
+        """The updates that were left when the replay started, or math.inf while it is paused."""
         self._last_manifest: Manifest | None = None
         self._is_base_complete = self._has_prefetched = False
         self._prefetched_chunks: Sized = ()
@@ -66,33 +71,53 @@ class UpdateFeed:
         for thread in self._threads:
             thread.start()
 
-    def _find_next_step(self) -> int | None:
-        def is_obtained(step: int) -> bool:
-            return step in self._pending or self._spool.has_step(step)
+    def _is_obtained(self, step: int) -> bool:
+        return step in self._pending or self._spool.has_step(step)
 
+    def _find_next_step(self) -> int | None:
         # The spool drops an update that does not fit, or whose disk copy is corrupt.
-        if not is_obtained(self._replay_step):
+        if not self._is_obtained(self._replay_step):
             step = self._replay_step
         elif self.fetch_seconds > SLOW_FETCH_SECONDS and len(self._pending) >= MAX_SLOW_FETCH_COUNT:
             return None
         else:
             self._fetch_step = max(self._fetch_step, self._replay_step)
-            while is_obtained(self._fetch_step):
+            while self._is_obtained(self._fetch_step):
                 self._fetch_step += 1
             step = self._fetch_step
             if not self._spool.has_room(len(self._pending), may_spill=self._may_spill(step)):
                 return None
         return step if step <= self._get_last_fetchable_step() else None
 
+    def _find_next_steps(self) -> range:
+        """Return the steps of the next fetch. In a large job, they wait for a bundle's room."""
+        if (step := self._find_next_step()) is None:
+            return range(0)
+        count, transfer = 1, self._fetcher.transfer
+        if transfer is not None and len(transfer.addresses) > MAX_CODED_HOLDER_COUNT:
+            limit = min(
+                MAX_BUNDLE_UPDATE_COUNT,
+                self._spool.count_bundle_updates(),
+                self._history.saved_step - UNBUNDLED_STEP_COUNT - step + 1,
+            )
+            while count < limit and (count + 1) * self.fetch_seconds <= MAX_BUNDLE_SECONDS:
+                if self._is_obtained(step + count):
+                    break
+                count += 1
+        pending_count = len(self._pending) + count - 1
+        if count > 1 and not self._spool.has_room(pending_count, may_spill=self._may_spill(step)):
+            count = int(step == self._replay_step)
+        return range(step, step + count)
+
     def _may_spill(self, step: int) -> bool:
         return self._initial_backlog is None or (
-            self._history.target.step - step > MAX_UNFETCHED_STEPS
+            self._history.saved_step - step > MAX_UNFETCHED_STEPS
             and step - self._replay_step <= MAX_BACKLOG_GROWTH * self._initial_backlog
         )
 
     def mark_replay_started(self) -> None:
-        if self._initial_backlog is None:
-            self._initial_backlog = self._history.target.step - self._replay_step
+        if self._initial_backlog in (None, math.inf):
+            self._initial_backlog = self._history.saved_step - self._replay_step
 
     def _is_prefetch_useful(self) -> bool:
         return (
@@ -103,7 +128,7 @@ class UpdateFeed:
         )
 
     def _get_last_fetchable_step(self) -> int:
-        return self._history.target.step + (not self._pending and self._is_prefetch_useful())
+        return self._history.saved_step + (not self._pending and self._is_prefetch_useful())
 
     def mark_base_complete(self) -> None:
         """Start fetching and permit prefetches, since the link would otherwise be idle."""
@@ -129,26 +154,40 @@ class UpdateFeed:
             while True:
                 with self._changed:
                     while not self._scope.cancelled.is_set():
-                        if (step := self._find_next_step()) is not None:
+                        if steps := self._find_next_steps():
                             break
                         self._changed.wait()
                     else:
                         return
-                    self._pending.add(step)
-                self._fetch_update(step)
-                with self._changed:
-                    self._pending.remove(step)
-                    if not self._spool.has_step(step):
-                        self._fetch_step = min(self._fetch_step, step)
-                    self._changed.notify_all()
+                    self._pending.update(steps)
+                if len(steps) > 1:
+                    self._fetch_bundle(steps)
+                else:
+                    self._fetch_update(steps[0])
+                    self._finish_fetch(steps[0])
         except DownloadCancelledError:
             return
         except BaseException as error:
             self._on_error(error)
 
+    def _finish_fetch(self, step: int) -> None:
+        with self._changed:
+            self._pending.remove(step)
+            if not self._spool.has_step(step):
+                self._fetch_step = min(self._fetch_step, step)
+            self._changed.notify_all()
+
+    def _fetch_bundle(self, steps: range) -> None:
+        checksum = [self._history.resolve_step(s, self._scope) for s in steps][-1].update_checksum
+        start_time, publish = time.monotonic(), self._catalog.publish_chunks
+        for update, staging in self._fetcher.fetch_updates(checksum, steps, self._scope, publish):
+            self._spool_update(update, staging)
+            self._finish_fetch(update.link.step)
+        self.fetch_seconds = (time.monotonic() - start_time) / len(steps)
+
     def _fetch_update(self, step: int) -> None:
         def find_checksum() -> str | None:
-            if step > self._history.target.step:
+            if step > self._history.saved_step:
                 return None
             return self._history.resolve_step(step, self._scope).update_checksum
 
@@ -168,7 +207,10 @@ class UpdateFeed:
         else:
             update, staging = self._fetcher.fetch_update(checksum, step, self._scope, publish)
             self.fetch_seconds = time.monotonic() - start_time
-        self._last_manifest = update.manifest
+        self._spool_update(update, staging)
+
+    def _spool_update(self, update: Update, staging: Staging) -> None:
+        self._last_manifest, step = update.manifest, update.link.step
         is_urgent, may_spill = step == self._replay_step, self._may_spill(step)
         self._spool.add_update(update, staging, is_urgent=is_urgent, may_spill=may_spill)
 
@@ -177,7 +219,8 @@ class UpdateFeed:
 
         def is_ready() -> bool:
             step = self._replay_step
-            return self._spool.has_step(step) and step not in self._pending
+            is_spooled = self._spool.has_step(step) and step not in self._pending
+            return is_spooled and step <= self._history.target.step
 
         with self._changed:
             self._changed.wait_for(lambda: self._scope.cancelled.is_set() or is_ready(), timeout)
@@ -193,6 +236,8 @@ class UpdateFeed:
         with self._changed:
             self._pending.remove(step)
             self._replay_step += update is not None
+            if self._replay_step > self._history.target.step and self._initial_backlog is not None:
+                self._initial_backlog = math.inf  # A long warm-up may follow.
             if self._replay_step <= self._get_last_fetchable_step():
                 self._changed.notify_all()
         return update

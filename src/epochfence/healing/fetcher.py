@@ -7,17 +7,20 @@ import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
-from queue import Empty, Queue
+from itertools import groupby, zip_longest
 
+from epochfence.healing.bundle import create_bundle_manifest, distribute_chunks
 from epochfence.healing.download import Download, DownloadCancelledError, Transfer
-from epochfence.healing.exchange import ConnectionPool, Exchange
+from epochfence.healing.exchange import ConnectionPool
 from epochfence.healing.pacing import MIN_BATCH_BYTES, LinkEstimate, RateLimiter
 from epochfence.healing.provisional import count_dense_bytes, create_provisional_manifest
+from epochfence.healing.runner import ExchangeRunner
+from epochfence.healing.sources import SourceIndex
 from epochfence.objectstore.chunks import UploadedShard, transfer_chunks
 from epochfence.objectstore.client import StoreError
-from epochfence.protocol.records import Address
-from epochfence.state.manifest import Manifest, group_ranges
-from epochfence.state.memory import BufferPool, map_parallel
+from epochfence.protocol.records import Address, Stripe
+from epochfence.state.manifest import Manifest, group_ranges, split_chunks
+from epochfence.state.memory import BufferPool, allocate_buffer, map_parallel
 from epochfence.state.saved_copy import Staging
 from epochfence.state.sparse import split_specs
 from epochfence.state.update import Update
@@ -27,7 +30,6 @@ from epochfence.storage.stripe_file import StripeFile
 from epochfence.transport.credentials import Token
 
 logger = logging.getLogger(__name__)
-WORKER_IDLE_SECONDS = 2.0
 MAX_LISTED_RANGE_COUNT = 8
 
 
@@ -42,28 +44,6 @@ class FetchScope:
     cancelled: threading.Event
     is_missing_fatal: bool = False
     """Raise MissingDataError instead of waiting for a source to offer the data."""
-
-
-class _Workers:
-    """Daemon threads on demand. A task never waits for a thread that a frozen source blocks."""
-
-    def __init__(self) -> None:
-        self._tasks: Queue[Callable[[], None]] = Queue()
-        self._idle = threading.Semaphore(0)
-
-    def submit_task(self, task: Callable[[], None]) -> None:
-        self._tasks.put(task)
-        if not self._idle.acquire(blocking=False):
-            threading.Thread(target=self._run_tasks, name="epochfence-fetch", daemon=True).start()
-
-    def _run_tasks(self) -> None:
-        while True:
-            try:
-                self._tasks.get(timeout=WORKER_IDLE_SECONDS)()
-                self._idle.release()
-            except Empty:
-                if self._idle.acquire(blocking=False):
-                    return
 
 
 def _describe_missing(description: str, checksum: str, indexes: set[int] | None) -> str:
@@ -108,7 +88,7 @@ class Fetcher:
     ) -> None:
         self.transfer: Transfer | None = None
         self.client_id = secrets.randbits(63)
-        self.useful_addresses: frozenset[Address] = frozenset()
+        self.sources = SourceIndex()
         self.state_bytes = self.update_bytes = self.rejected_chunk_count = 0
         self.missing: dict[str, str] = {}
         """What each running fetch lacks, by checksum."""
@@ -120,7 +100,7 @@ class Fetcher:
         self._lock = threading.Lock()
         self._connections = ConnectionPool(token)
         self.window = self._connections.window
-        self._workers = _Workers()
+        self.runner = ExchangeRunner(self._connections, self.sources)
         # A chunk is relayed only once its request has ended, and the link may be slow.
         self._state_link, self._update_link = LinkEstimate(MIN_BATCH_BYTES), LinkEstimate()
         self.buffers = BufferPool(max_free_count=2)
@@ -128,16 +108,6 @@ class Fetcher:
     def is_remote(self, address: Address) -> bool:
         """Return whether bytes from `address` use the link that this machine's members share."""
         return address.host != self._connections.local_host
-
-    def start_exchange(self, exchange: Exchange, on_done: Callable[[Exchange], None]) -> None:
-        stream_count = int(bool(exchange.request.chunks))
-
-        def finish_exchange(_: Exchange) -> None:
-            self.window.count_streams(-stream_count)
-            on_done(exchange)
-
-        self.window.count_streams(stream_count)
-        self._workers.submit_task(lambda: exchange.run_request(self._connections, finish_exchange))
 
     def count_received(self, manifest: Manifest, byte_count: int, rejected_count: int) -> None:
         with self._lock:
@@ -263,6 +233,74 @@ class Fetcher:
             raise DownloadCancelledError
         return update, staging
 
+    def _describe_updates(
+        self, checksum: str, steps: range, scope: FetchScope
+    ) -> list[tuple[Manifest, Stripe | None]]:
+        """Return the manifests of `steps`, newest first, each with some holder's stripe of it."""
+        updates: list[tuple[Manifest, Stripe | None]] = []
+        while remaining := steps[: len(steps) - len(updates)]:
+            if manifest := self.read_local_manifest(checksum):
+                stripes = (entry.stripe for entry in self.find_local_files(checksum))
+                updates.append((manifest, next(stripes, None)))
+            else:
+                with self._open_download(
+                    checksum, remaining[-1], scope, is_update=True
+                ) as download:
+                    manifests = download.fetch_manifests(len(remaining))[: len(remaining)]
+                updates += zip_longest(manifests, download.stripes[: len(manifests)])
+            link = updates[-1][0].link
+            assert link is not None, "the history has verified the chain"
+            checksum = link.previous_checksum
+        return updates
+
+    def _fetch_bundle(self, stagings: list[Staging], stripe_count: int, scope: FetchScope) -> None:
+        """Add to `stagings`, which are newest first, what their sources can send together."""
+        manifest = create_bundle_manifest([staging.manifest for staging in stagings])
+        if manifest is None or len(stagings) == 1:
+            return
+        data = allocate_buffer(manifest.byte_count).data
+        bundle = Staging(manifest, split_chunks(data, manifest.chunk_bytes))
+        present = set.intersection(*(set(staging.chunks) for staging in stagings))
+        bundle.chunks.update({index: bundle.targets[index] for index in present})
+        with closing(self._create_optional_download(manifest.parts[0].checksum, scope)) as download:
+            download.fetch_bundle(bundle, len(stagings), stripe_count)
+        bundle.revoke_writers()
+        distribute_chunks(bundle, stagings)
+
+    def _create_optional_download(self, checksum: str, scope: FetchScope) -> Download:
+        """Return a download of an update that reports no chunk as missing."""
+        return Download(
+            self,
+            checksum,
+            scope.cancelled,
+            lambda _: None,
+            self._update_link,
+            None,
+            waits_for_slow_sources=False,
+        )
+
+    def fetch_updates(
+        self,
+        last_checksum: str,
+        steps: range,
+        scope: FetchScope,
+        publish: Callable[[Staging], None],
+    ) -> Iterator[tuple[Update, Staging]]:
+        """Yield the updates of `steps` in order. Those with equal stripes form a bundle."""
+        described = reversed(self._describe_updates(last_checksum, steps, scope))
+        for (stripe, _), run in groupby(described, lambda each: (each[1], each[0].chunk_count)):
+            updates = [Update.from_manifest(manifest, self.buffers) for manifest, _ in run]
+            stagings = [Staging(update.manifest, update.chunks) for update in updates]
+            for staging in stagings:
+                publish(staging)
+                self.read_local_chunks(staging)
+            self._fetch_bundle(stagings[::-1], stripe.count if stripe else 0, scope)
+            for update, staging in zip(updates, stagings, strict=True):
+                checksum, step = update.manifest.checksum, update.link.step
+                with self._open_download(checksum, step, scope, is_update=True) as download:
+                    download.fetch_chunks(staging)
+                yield update, staging
+
     def prefetch_update(
         self,
         previous: Manifest,
@@ -280,15 +318,7 @@ class Fetcher:
         update = Update.from_manifest(layout, self.buffers)
         provisional = Staging(layout, update.chunks)
         publish(provisional)
-        prefetch = Download(
-            self,
-            layout.checksum,
-            scope.cancelled,
-            lambda _: None,  # A chunk that is not reduced yet is not missing.
-            self._update_link,
-            None,
-            waits_for_slow_sources=False,
-        )
+        prefetch = self._create_optional_download(layout.checksum, scope)
         with closing(prefetch):
             prefetch.prefetch_chunks(provisional, lambda: find_checksum() is not None)
             checksum = find_checksum()

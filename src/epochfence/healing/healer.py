@@ -10,7 +10,7 @@ from typing import Any
 from epochfence.healing.download import DownloadCancelledError, Transfer
 from epochfence.healing.fetcher import Fetcher, FetchScope
 from epochfence.healing.messages import TransferTag
-from epochfence.healing.server import ChunkServer
+from epochfence.healing.server import LEARNER_UPLOAD_COUNT, MEMBER_UPLOAD_COUNT, ChunkServer
 from epochfence.healing.session import HealSession, Learner
 from epochfence.protocol.rank_messages import GrantReplay, Heal, RankReply, RestartReplay
 from epochfence.protocol.records import NO_STEP, Address, HealProgress, StepValue
@@ -69,6 +69,7 @@ class Healer:
         """Start a heal, or continue it with another transfer, snapshot or set of sources."""
         self._server.set_epoch(command.job_id, command.epoch)
         if self._session is None:
+            self._server.limit_uploads(LEARNER_UPLOAD_COUNT)
             self._session = HealSession(self._learner, command)
         else:
             self._session.adopt_transfer(command)
@@ -76,6 +77,11 @@ class Healer:
     def follow_target(self, target: StepValue) -> None:
         if self._session is not None:
             self._session.follow_target(target)
+
+    def spool_updates(self, saved: StepValue) -> None:
+        """Fetch the updates up to `saved` before the sources delete them, but keep the target."""
+        if self._session is not None:
+            self._session.spool_updates(saved)
 
     def order_replay(self, command: GrantReplay | RestartReplay) -> None:
         if self._session is not None:
@@ -92,6 +98,7 @@ class Healer:
         session, self._session = self._session, None
         if session is not None:
             session.stop_heal()
+            self._server.limit_uploads(MEMBER_UPLOAD_COUNT)
 
     def get_progress(self) -> HealProgress | None:
         """Return the progress of the heal, or of the fetch of an adopted update."""

@@ -25,6 +25,9 @@ class History:
         self._entries: dict[int, HistoryEntry] = {}
         self._walk_lock = threading.Lock()
         self.target = self._add_value(target)
+        """The replay stops there."""
+        self.saved_step = target.step
+        """The updates up to it can be fetched. It exceeds the target while a warm-up is due."""
 
     def _convert_value(self, value: StepValue) -> HistoryEntry:
         return HistoryEntry(
@@ -44,6 +47,11 @@ class History:
     def advance_target(self, value: StepValue) -> None:
         if value.step > self.target.step:
             self.target = self._add_value(value)
+            self.saved_step = max(self.saved_step, value.step)
+
+    def add_saved_step(self, value: StepValue) -> None:
+        if value.step > self.saved_step:
+            self.saved_step = self._add_value(value).step
 
     def get_entry(self, step: int) -> HistoryEntry:
         """Return the entry of a step that is resolved."""
@@ -61,7 +69,7 @@ class History:
             self._entries.pop(step, None)
 
     def resolve_step(self, step: int, scope: FetchScope) -> HistoryEntry:
-        """Return the entry of `step`, which is at most the target, by walking the chain back."""
+        """Return the entry of `step`, which is at most `saved_step`, by walking the chain back."""
         if (entry := self._entries.get(step)) is not None:
             return entry
         with self._walk_lock:

@@ -1,4 +1,4 @@
-"""Serves manifests and chunks to learners and exports, one thread per connection."""
+"""Serves manifests and chunks to learners and exports."""
 
 import errno
 import logging
@@ -6,16 +6,19 @@ import socket
 import threading
 import time
 from collections.abc import Iterable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from itertools import groupby
 from typing import cast
 
-from epochfence.healing.catalog import Catalog, Copy
+from epochfence.healing.bundle import BundleManifest, create_bundle_manifest, read_bundle_chunks
+from epochfence.healing.catalog import Catalog, Copy, select_copy
+from epochfence.healing.dispatcher import RequestDispatcher
 from epochfence.healing.messages import (
     INTACT_TRAILER,
     MAX_REQUEST_BYTES,
     OVERWRITTEN_TRAILER,
+    SMALL_REQUEST_BYTES,
     Request,
     Response,
     TransferTag,
@@ -35,18 +38,19 @@ from epochfence.transport.blocking import (
     send_frame,
     set_kernel_timeout,
     set_kernel_timeouts,
-    shut_down,
 )
+from epochfence.transport.framing import encode_frame
 from epochfence.transport.sockets import TCP_NOTSENT_LOWAT
 from epochfence.transport.stream import send_buffers, send_bytes, send_file_part
 
 logger = logging.getLogger(__name__)
-MAX_CONNECTION_COUNT = 256
+MEMBER_UPLOAD_COUNT, LEARNER_UPLOAD_COUNT = 20, 5
+"""The limit for states, and also that for updates. A learner needs threads for its fetches."""
+SPARE_THREAD_COUNT = 2
+"""They answer probes while all uploads are running."""
 MAX_ABORTED_TRANSFER_COUNT = 4096
 MAX_ANCESTOR_BYTES = 1 << 20
-FIRST_REQUEST_TIMEOUT_SECONDS = 5
-"""A client connects to send a request, and a silent one would hold a thread."""
-IDLE_TIMEOUT_SECONDS = 30
+RECEIVE_TIMEOUT_SECONDS = 5
 SEND_TIMEOUT_SECONDS = 10
 SHARED_SEND_SECONDS = 0.05
 """A longer send continues from a private copy, since the next step overwrites shared memory."""
@@ -65,10 +69,14 @@ class ChunkServer:
         self._job_id = store.job_id
         self._epoch = 0
         self._aborted_transfers: dict[str, None] = {}
-        self._last_request_times: dict[socket.socket, float] = {}
         # Snapshot uploads must not delay updates, which are on the admission path.
         self._state_uploads, self._update_uploads = UploadScheduler(), UploadScheduler()
-        self._is_closed = False
+        self._dispatcher = RequestDispatcher(self._answer_request, 0)
+        self.limit_uploads(MEMBER_UPLOAD_COUNT)
+
+    def limit_uploads(self, upload_count: int) -> None:
+        self._upload_limit = upload_count
+        self._dispatcher.thread_limit = 2 * upload_count + SPARE_THREAD_COUNT
 
     def set_epoch(self, job_id: str, epoch: int) -> None:
         """Reject requests of other jobs and of epochs below `epoch` from now on."""
@@ -88,47 +96,21 @@ class ChunkServer:
 
     def accept(self, connection: socket.socket) -> None:
         """Take ownership of an authenticated socket. Does not block."""
-        with self._lock:
-            if self._is_closed:
-                connection.close()
-                return
-            times = self._last_request_times
-            if len(times) >= MAX_CONNECTION_COUNT:
-                idlest = min(times, key=times.__getitem__)
-                del times[idlest]
-                shut_down(idlest)
-            times[connection] = time.monotonic()
-        threading.Thread(
-            target=self._serve_connection, args=(connection,), name="epochfence-chunks", daemon=True
-        ).start()
-
-    def _serve_connection(self, connection: socket.socket) -> None:
-        try:
-            set_kernel_timeouts(connection, FIRST_REQUEST_TIMEOUT_SECONDS, SEND_TIMEOUT_SECONDS)
+        with suppress(OSError):  # The first read fails too.
+            set_kernel_timeouts(connection, RECEIVE_TIMEOUT_SECONDS, SEND_TIMEOUT_SECONDS)
             _select_local_congestion_control(connection)
-            with suppress(OSError):
-                connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, UNSENT_LIMIT_BYTES)
-            request = receive_frame(connection, Request, MAX_REQUEST_BYTES)
-            set_kernel_timeout(connection, socket.SO_RCVTIMEO, IDLE_TIMEOUT_SECONDS)
-            while True:
-                with self._lock:
-                    if connection not in self._last_request_times:
-                        return
-                    self._last_request_times[connection] = time.monotonic()
-                    rejection = self._check_fence(request.tag)
-                    self.rejected_count += bool(rejection)
-                if rejection:
-                    is_superseded = request.tag.job_id == self._job_id
-                    send_frame(connection, Response(rejection, is_superseded))
-                else:
-                    self._serve_request(connection, request)
-                request = receive_frame(connection, Request, MAX_REQUEST_BYTES)
-        except OSError as error:
-            logger.debug("closing a chunk connection: %r", error)
-        finally:
-            with self._lock:
-                self._last_request_times.pop(connection, None)
-            connection.close()
+            connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, UNSENT_LIMIT_BYTES)
+        self._dispatcher.add_connection(connection)
+
+    def _answer_request(self, connection: socket.socket) -> None:
+        request = receive_frame(connection, Request, MAX_REQUEST_BYTES)
+        with self._lock:
+            rejection = self._check_fence(request.tag)
+            self.rejected_count += bool(rejection)
+        if rejection:
+            send_frame(connection, Response(rejection, request.tag.job_id == self._job_id))
+        else:
+            self._serve_request(connection, request)
 
     def _check_fence(self, tag: TransferTag) -> str:
         # Before its first epoch, a new member serves its initial state to any job id.
@@ -141,48 +123,69 @@ class ChunkServer:
             return f"transfer {tag.transfer_id} was aborted"
         return ""
 
-    def _collect_manifests(self, manifest: Manifest | None, count: int) -> tuple[bytes, ...]:
-        encodings: list[bytes] = []
+    def _collect_manifests(self, checksum: str, count: int) -> list[Manifest]:
+        """Return the object's manifest, then up to `count - 1` of the preceding updates."""
+        manifests: list[Manifest] = []
         byte_count = 0
-        while manifest is not None and len(encodings) < count and byte_count < MAX_ANCESTOR_BYTES:
-            encodings.append(manifest.encoding)
-            byte_count += len(manifest.encoding)
-            if manifest.link is None or len(encodings) == count:
+        while len(manifests) < count and byte_count < MAX_ANCESTOR_BYTES:
+            if (manifest := self.catalog.find_manifest(checksum)) is None:
                 break
-            manifest = self.catalog.find_manifest(manifest.link.previous_checksum)
-        return tuple(encodings)
+            manifests.append(manifest)
+            byte_count += len(manifest.encoding)
+            if manifest.link is None:
+                break
+            checksum = manifest.link.previous_checksum
+        return manifests
 
     def _serve_request(self, connection: socket.socket, request: Request) -> None:
-        manifest = self.catalog.find_manifest(request.checksum)
+        part_count = request.update_count
+        manifests = self._collect_manifests(
+            request.checksum, max(part_count, request.manifest_count)
+        )
+        manifest, parts = None, manifests[:part_count]
+        if len(parts) == part_count:
+            manifest = create_bundle_manifest(parts) if part_count > 1 else parts[0]
         if manifest is None:
             send_frame(connection, Response())
             return
-        copies = self.catalog.find_copies(manifest)
-        available: set[int] = set().union(*(copy.locations for copy in copies))
+        part_copies = [self.catalog.find_copies(part) for part in parts]
+        offers = (set[int]().union(*(copy.locations for copy in each)) for each in part_copies)
+        available, copies = set.intersection(*offers), part_copies[0]
+        if part_count > 1:
+            available.intersection_update(range(manifest.chunk_count))
         # Parities are rarely needed, so they would always be the least served.
         scheduled = available.intersection((*range(manifest.chunk_count), *request.chunks))
         uploads = self._state_uploads if manifest.link is None else self._update_uploads
+        encodings = [each.encoding for each in manifests[: request.manifest_count]]
+        described = manifests[: max(1, request.manifest_count)]
         with uploads.grant_chunks(
             request.client_id,
-            request.checksum,
+            manifest.checksum,
             request.chunks,
             scheduled,
             is_conditional=request.is_conditional,
             connection=connection,
+            thread_limit=self._upload_limit,
         ) as (granted, least_served, is_contended):
             response = Response(
-                manifests=self._collect_manifests(manifest, request.manifest_count),
+                manifest_lengths=tuple(map(len, encodings)),
                 chunks=tuple(granted),
                 available=tuple(group_ranges(available)),
                 least_served=tuple(group_ranges(least_served)),
                 is_learner=any(isinstance(copy.holder, Staging) for copy in copies),
                 is_contended=is_contended,
                 is_reducing=self.catalog.is_reducing(),
+                stripes=tuple(self.catalog.find_stripe(each.checksum) for each in described),
             )
-            send_frame(connection, response)
-            if granted:
-                with shorten_switch_interval():  # Every encrypted frame needs the GIL.
-                    self._send_chunks(connection, manifest, copies, granted, request.copy_index)
+            send_bytes(connection, b"".join((encode_frame(response), *encodings)))
+            if not granted:
+                return
+            if isinstance(manifest, BundleManifest):
+                copies = [read_bundle_chunks(manifest, part_copies, granted, request.copy_index)]
+            is_small = len(granted) * manifest.chunk_bytes <= SMALL_REQUEST_BYTES
+            # Every encrypted frame needs the GIL.
+            with nullcontext() if is_small else shorten_switch_interval():
+                self._send_chunks(connection, manifest, copies, granted, request.copy_index)
 
     def _send_chunks(
         self,
@@ -192,12 +195,8 @@ class ChunkServer:
         indexes: list[int],
         copy_index: int,
     ) -> None:
-        def choose_copy(index: int) -> int:
-            candidates = [number for number, copy in enumerate(copies) if index in copy.locations]
-            return candidates[copy_index % len(candidates)]
-
         is_overwritten = False
-        for number, run in groupby(indexes, choose_copy):
+        for number, run in groupby(indexes, lambda index: select_copy(copies, index, copy_index)):
             holder, locations = copies[number]
             if isinstance(holder, ChunkSet):
                 views = {index: cast(memoryview, locations[index]) for index in run}
@@ -211,11 +210,7 @@ class ChunkServer:
             self.sent_bytes += sum(map(manifest.get_chunk_bytes, indexes))
 
     def close(self) -> None:
-        with self._lock:
-            self._is_closed = True
-            for connection in self._last_request_times:
-                shut_down(connection)
-            self._last_request_times.clear()
+        self._dispatcher.close()
         self.catalog.clear_updates()
 
 

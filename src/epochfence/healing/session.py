@@ -178,6 +178,11 @@ class HealSession:
             self._history.advance_target(target)
             self._changed.notify_all()
 
+    def spool_updates(self, saved: StepValue) -> None:
+        with self._changed:
+            self._history.add_saved_step(saved)
+            self._changed.notify_all()
+
     def abort_transfer(self, transfer_id: str) -> None:
         if transfer_id == self._command.transfer_id:
             self._fetcher.transfer = None

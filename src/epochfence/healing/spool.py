@@ -66,6 +66,11 @@ class Spool:
             return not pending_count or needed_bytes <= self._budget_bytes // 2
         return self._memory_bytes + needed_bytes <= self._budget_bytes
 
+    def count_bundle_updates(self) -> int:
+        """Return how many updates leave room for a second bundle and for those being replayed."""
+        byte_count = min(MAX_PENDING_BYTES // 2, self._budget_bytes // 4)
+        return byte_count // self._entry_bytes if self._entry_bytes else 1
+
     def add_update(
         self, update: Update, published: ChunkSet, *, is_urgent: bool, may_spill: bool
     ) -> None:

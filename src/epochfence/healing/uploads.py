@@ -1,5 +1,6 @@
 """Decides what a source sends when many learners ask it at once."""
 
+import math
 import socket
 import threading
 import time
@@ -8,12 +9,15 @@ from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 
+from epochfence.transport.blocking import shut_down
 from epochfence.transport.tcp_progress import read_tcp_progress
 
 MAX_CLIENT_COUNT = 4
 """Few uploads at full speed spread a rare chunk sooner than many slow ones."""
 SLOT_TIMEOUT_SECONDS = 1.0
 """An upload without progress no longer counts, so a frozen learner blocks no other."""
+EVICTION_TIMEOUT_SECONDS = 3.0
+"""An upload without progress is ended if another client needs its thread."""
 MAX_OBJECT_COUNT = 16
 
 
@@ -52,6 +56,17 @@ class UploadScheduler:
         clients = {each.client_id for each in self._uploads if each.progress_time > oldest_time}
         return len(clients - {client_id})
 
+    def _has_free_thread(self, client_id: int, thread_limit: float) -> bool:
+        writing = [upload for upload in self._uploads if not upload.is_written]
+        if len(writing) < thread_limit:
+            return True
+        oldest_time = time.monotonic() - EVICTION_TIMEOUT_SECONDS
+        for upload in writing:
+            is_stalled = upload.client_id != client_id and upload.progress_time < oldest_time
+            if is_stalled and upload.connection:
+                shut_down(upload.connection)
+        return False
+
     def _find_least_served(self, checksum: str, available: set[int]) -> set[int]:
         counts = self._served_counts.get(checksum)
         if not counts or not available:
@@ -71,15 +86,21 @@ class UploadScheduler:
         *,
         is_conditional: bool,
         connection: socket.socket | None = None,
+        thread_limit: float = math.inf,
     ) -> Iterator[tuple[list[int], set[int], bool]]:
-        """Yield the chunks to send, the least served chunks and whether others are served."""
+        """Yield the chunks to send, the least served chunks and whether others are served.
+
+        No chunk is granted while `thread_limit` uploads are being written.
+        """
         upload = _Upload(client_id, connection, time.monotonic())
         with self._lock:
             other_count = self._count_other_clients(client_id)
             least_served = self._find_least_served(checksum, available)
             eligible = least_served if is_conditional else available
             granted = sorted(eligible.intersection(requested))
-            if other_count >= MAX_CLIENT_COUNT:
+            if other_count >= MAX_CLIENT_COUNT or (
+                granted and not self._has_free_thread(client_id, thread_limit)
+            ):
                 granted = []
             if granted:
                 self._uploads.append(upload)
@@ -93,4 +114,5 @@ class UploadScheduler:
         try:
             yield granted, least_served, other_count > 0
         finally:
-            upload.is_written = True
+            with self._lock:
+                upload.is_written = True

@@ -550,6 +550,8 @@ class Follow(Message, frozen=True):
 
     target: StepValue
     warmup: Warmup | None = None
+    is_replayed: bool = True
+    """If a leader clears this, its ranks fetch the updates but keep their previous target."""
 
 
 class AbortTransfers(Message, frozen=True):

@@ -274,6 +274,8 @@ class RankExecutor:
                 self._start_heal(effect)
             case ranks.GrantReplay() | ranks.RestartReplay():
                 self._healer.order_replay(effect)
+            case messages.Follow(is_replayed=False):
+                self._healer.spool_updates(effect.target)
             case messages.Follow():
                 self._healer.follow_target(effect.target)
             case messages.AbortTransfers():

@@ -199,7 +199,7 @@ class LightweightMember:
             case ranks.Heal():
                 self._heal_target, self._transfer_id = effect.target, effect.transfer_id
                 self._replay_updates()
-            case messages.Follow() if self._heal_target:
+            case messages.Follow(is_replayed=True) if self._heal_target:
                 self._heal_target = effect.target
                 self._replay_updates()
             case messages.AbortTransfers() if self._transfer_id in effect.transfer_ids:

@@ -284,6 +284,8 @@ class HealModel:
         if isinstance(command, AbortTransfers):
             self._is_open &= not (self._heal and self._heal.transfer_id in command.transfer_ids)
             return
+        if isinstance(command, Follow) and not command.is_replayed:
+            return
         if isinstance(command, ranks.Heal):
             self._heal, self._is_open, self._missing_since = command, True, None
         self._target, self._prefetch.target_received_at = command.target, self._member.world.now
