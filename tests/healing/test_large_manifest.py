@@ -3,10 +3,17 @@
 from contextlib import closing
 
 import numpy as np
+import pytest
 from healing.healing_cluster import JOB_ID, Member
 
+from epochfence.errors import ConfigurationError
+from epochfence.healing.messages import MAX_CHUNK_COUNT
 from epochfence.protocol.rank_messages import Heal
 from epochfence.protocol.records import Snapshot, StepValue
+from epochfence.state import manifest as manifests
+from epochfence.state.manifest import DIGEST_BYTES
+from epochfence.state.shard import Shard
+from epochfence.storage.files import MAX_PAYLOAD_BYTES
 from epochfence.transport.framing import MAX_FRAME_BYTES
 
 
@@ -27,3 +34,10 @@ def test_learner_copies_a_state_whose_manifest_exceeds_a_frame(tmp_path):
         command = Heal("t1", JOB_ID, 1, {0: source.address}, snapshot, value, None, {})
         learner.healer.start_heal(command)
         learner.wait_for_step(value)
+
+
+def test_state_whose_manifest_exceeds_a_stripe_header_is_refused(monkeypatch):
+    assert manifests.MAX_TENSOR_LIST_BYTES + DIGEST_BYTES * MAX_CHUNK_COUNT < MAX_PAYLOAD_BYTES
+    monkeypatch.setattr(manifests, "MAX_TENSOR_LIST_BYTES", 1 << 20)
+    with pytest.raises(ConfigurationError, match="stack small tensors"):
+        assert Shard(create_state(1.0), ()).compute_manifest().checksum

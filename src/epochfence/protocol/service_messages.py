@@ -4,6 +4,8 @@ A leader's session is Hello, Welcome, Report and then any other message. The ses
 the term in its Welcome and to one incarnation of the group; it ends when either changes.
 """
 
+from msgspec.structs import replace
+
 from epochfence.protocol.discovery import GetServiceInfo, ServiceInfo
 from epochfence.protocol.incidents import GetIncidents, IncidentChanges
 from epochfence.protocol.inputs import Declaration, InputsAccepted, ReplacementNotice
@@ -536,6 +538,15 @@ class OpenTransfer(Message, frozen=True):
     """It has the snapshot, which the sources may lack."""
     recorded_id: tuple[int, int] = (0, 0)
     """The `generation` and `id_number` of the last started epoch. No disk has a later id yet."""
+    is_incremental: bool = False
+    """`sources` has only the changes since the session's last OpenTransfer. () removes a group."""
+
+    def complete_sources(self, previous: Directory) -> "OpenTransfer":
+        """Return the message with all sources, given those of the `previous` one."""
+        if not self.is_incremental:
+            return self
+        sources = {group: entry for group, entry in (previous | self.sources).items() if entry}
+        return replace(self, sources=sources, is_incremental=False)
 
 
 class EndStage(Message, frozen=True):

@@ -7,6 +7,7 @@ from functools import cached_property
 import msgspec
 import xxhash
 
+from epochfence.errors import ConfigurationError
 from epochfence.protocol.records import STRIPE_COPY_COUNT, Record, Stripe
 from epochfence.state import _hashes
 from epochfence.state.memory import map_parallel
@@ -16,6 +17,8 @@ MAX_CHUNK_BYTES = 8 << 20
 MIN_CHUNK_BYTES = 16 << 10
 STATE_CHUNK_COUNT = 128
 UPDATE_CHUNK_COUNT = 256
+MAX_TENSOR_LIST_BYTES = 224 << 20
+"""A stripe's header and a source's response hold 256 MiB, which includes the digests."""
 # Each release of the GIL can cost a switch interval (5 ms) while the trainer runs Python code.
 # Smaller pieces are hashed in slices for which xxhash keeps the GIL.
 MIN_UNLOCKED_HASH_BYTES = 512 << 10
@@ -53,6 +56,11 @@ def _encode_tensors(tensors: tuple[TensorSpec, ...]) -> msgspec.Raw:
         if known_tensors is tensors:
             return encoding
     encoding = msgspec.Raw(msgspec.msgpack.encode(tensors))
+    if len(encoding) > MAX_TENSOR_LIST_BYTES:
+        raise ConfigurationError(
+            f"the names and shapes of {len(tensors)} tensors take {len(encoding)} bytes, which "
+            f"exceeds the limit of {MAX_TENSOR_LIST_BYTES}; stack small tensors, or use more ranks"
+        )
     _recent_encodings.append((tensors, encoding))
     return encoding
 

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from epochfence.protocol.records import NO_STEP, Snapshot, TransferFence, TransferRecord
+from epochfence.protocol.records import NO_STEP, Directory, Snapshot, TransferFence, TransferRecord
 from epochfence.protocol.schedule import (
     find_batch_position,
     list_quarantined_batches,
@@ -25,7 +25,7 @@ from epochfence.quorum.store.resume import locate_upload
 
 SOURCE_UPDATE_SECONDS = 0.25
 MAX_ANNOUNCEMENTS_PER_ADVANCE = 16
-"""Each has the addresses of all groups, and stays in memory until the advance has ended."""
+"""Each may have the addresses of all groups, and stays in memory until the advance has ended."""
 RETRY_SECONDS = 0.1
 LEASE_SECONDS = 60.0
 LEGACY_ROLLBACK_REASON = "loads a restore point"
@@ -179,8 +179,7 @@ def _get_id_prefix(state: JobState) -> str:
     return f"{state.term.counter}-{state.term.service_id & 0xFFFF:04x}-"
 
 
-def _open_transfer(state: JobState, group: Group, snapshot: Snapshot) -> None:
-    holders = checkpoints.get_head_holders(state) or [g for g in state.groups if g.has_reported]
+def _open_transfer(state: JobState, group: Group, snapshot: Snapshot, holders: list[Group]) -> None:
     sources = tuple(holder.id for holder in holders if holder is not group)
     transfer = TransferRecord(
         f"{_get_id_prefix(state)}{state.readers.allocate_transfer_number()}",
@@ -196,19 +195,27 @@ def _open_transfer(state: JobState, group: Group, snapshot: Snapshot) -> None:
     state.add_notice(f"transfer {transfer.transfer_id} opened on step {snapshot.step}", group)
 
 
-def _announce_transfer(state: JobState, group: Group) -> None:
+def _list_source_changes(known: Directory, directory: Directory, learner: int) -> Directory:
+    changes = {g: addresses for g, addresses in directory.items() if known.get(g) is not addresses}
+    changes |= dict.fromkeys(known.keys() - directory.keys(), ())
+    changes.pop(learner, None)
+    return changes
+
+
+def _announce_transfer(state: JobState, group: Group, directory: Directory) -> None:
+    """Send only the changes of `directory`, since each epoch opens every transfer again."""
     heal = group.heal
     assert heal.transfer is not None and state.job is not None and state.head is not None
     min_final_step = state.get_min_final_step(group)
+    known_sources = heal.exchange_sources(group.session.report, directory)
     heal.record_announcement(state.readers.directory_version, min_final_step, state.now)
-    sources = state.get_directory(g for g in state.groups if g.has_reported and g is not group)
     reports = map(state.recovery.reports.get, heal.transfer.sources)
     environment = next((report.environment for report in reports if report), {})
     recorded_job = state.epoch.job if state.epoch else state.job
     message = OpenTransfer(
         heal.transfer,
         state.job.job_id,
-        sources,
+        _list_source_changes(known_sources or {}, directory, group.id),
         state.head,
         state.checkpoints.complete,
         environment,
@@ -219,6 +226,7 @@ def _announce_transfer(state: JobState, group: Group) -> None:
         upload=locate_upload(state, group, heal.transfer.snapshot),
         min_final_step=min_final_step,
         offers=_list_needed_offers(state),
+        is_incremental=known_sources is not None,
     )
     state.send_message([group], message)
 
@@ -260,11 +268,15 @@ def _announce_transfers(state: JobState, learners: list[Group]) -> None:
     if len(learners) > MAX_ANNOUNCEMENTS_PER_ADVANCE:
         learners = sorted(learners, key=lambda group: group.heal.announced_at)
         state.request_advance()
+    if not learners:
+        return
+    reported = [group for group in state.groups if group.has_reported]
+    directory, holders = state.get_directory(reported), checkpoints.get_head_holders(state)
     for group in learners[:MAX_ANNOUNCEMENTS_PER_ADVANCE]:
         if group.heal.transfer is None:
             snapshot = group.heal.snapshot or checkpoints.select_snapshot(state, group)
-            _open_transfer(state, group, snapshot)
-        _announce_transfer(state, group)
+            _open_transfer(state, group, snapshot, holders or reported)
+        _announce_transfer(state, group, directory)
 
 
 def advance_transfers(state: JobState) -> None:

@@ -3,7 +3,8 @@
 import math
 from collections import deque
 
-from epochfence.protocol.records import HealProgress, Snapshot, TransferRecord
+from epochfence.protocol.records import Directory, HealProgress, Snapshot, TransferRecord
+from epochfence.protocol.service_messages import Report
 
 STEADY_LAG_STEPS = 2
 LAG_SAMPLE_SECONDS = 10.0
@@ -23,6 +24,8 @@ class HealState:
         self.failed_snapshot: Snapshot | None = None
         self.directory_version = self.min_final_step = 0
         """Those of the last announcement."""
+        self._announced_sources: tuple[Report | None, Directory] = (None, {})
+        """The report of the session that was sent the directory, which learners share."""
         self.announced_at = self.retry_at = self.reserve_at = -math.inf
         self.progressed_at = 0.0
         self.progress_marker: tuple[int, ...] = ()
@@ -68,6 +71,11 @@ class HealState:
 
     def open_transfer(self, transfer: TransferRecord, now: float) -> None:
         self.transfer, self.snapshot, self.progressed_at = transfer, transfer.snapshot, now
+
+    def exchange_sources(self, report: Report | None, sources: Directory) -> Directory | None:
+        """Record that the session of `report` gets `sources`, and return those that it has."""
+        (last_report, known), self._announced_sources = self._announced_sources, (report, sources)
+        return known if report is last_report is not None else None
 
     def record_announcement(self, directory_version: int, min_final_step: int, now: float) -> None:
         self.min_final_step = min_final_step
