@@ -108,6 +108,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Failure domains](failure-domains.md)
 - [Logging to a full pipe](log-queue.md)
 - [Machines are a pool](machine-pool.md)
+- [An overloaded pool moved live machines](overloaded-pool-moved-machines.md)
+- [The pool's planner was quadratic](pool-planner-was-quadratic.md)
 - [Monitoring](monitoring.md)
 - [Stragglers and a true goodput](stragglers-and-goodput.md)
 - [The incident history](incident-history.md)

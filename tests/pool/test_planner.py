@@ -78,3 +78,27 @@ def test_group_stays_in_its_failure_domain():
 def test_empty_group_waits_for_the_machines_of_one_domain():
     assert plan({0, 1}, create_spares("a", "b"), size=2, may_mix=False) == {}
     assert plan({0, 1}, create_spares("a", "b", "b"), size=2, may_mix=False) == {"s1": 0, "s2": 1}
+
+
+class CountedCandidate(Candidate):
+    __slots__ = ()
+    read_count = 0
+
+    def __getattribute__(self, name):
+        CountedCandidate.read_count += 1
+        return super().__getattribute__(name)
+
+
+@pytest.mark.parametrize("has_spares", [True, False])
+def test_work_per_machine_does_not_grow_with_the_pool(has_spares):
+    def count_reads(team_count):
+        machines = [CountedCandidate(f"m{i}", str(i % 4), {}) for i in range(2 * team_count)]
+        teams = [
+            Team(range(2 * i, 2 * i + 2), {} if has_spares else {2 * i: machines[i]})
+            for i in range(team_count)
+        ]
+        CountedCandidate.read_count = 0
+        assert plan_assignments(teams, machines * has_spares, Limits({}, team_count, 0, 0))
+        return CountedCandidate.read_count
+
+    assert count_reads(400) < 5 * count_reads(100)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from epochfence.pool import machine, positions
+from epochfence.pool import absences, positions
 from epochfence.testing.simulator.pool import simulate_pool_seed
 
 
@@ -21,7 +21,7 @@ def move_training_machine(table, view, **_):
     ("module", "name", "value", "text"),
     [
         (positions, "restore_recorded_positions", move_training_machine, "out of the training"),
-        (machine, "ABSENCE_SECONDS", 6.0, "no spare at position"),
+        (absences, "ABSENCE_SECONDS", 6.0, "no spare at position"),
     ],
 )
 def test_simulation_detects_a_defect(monkeypatch, module, name, value, text):

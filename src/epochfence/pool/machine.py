@@ -10,8 +10,9 @@ import math
 from msgspec.structs import replace
 
 from epochfence.pool import positions
+from epochfence.pool.absences import AnswerDelays
 from epochfence.pool.cordons import Cordons
-from epochfence.pool.machines import ABSENCE_SECONDS, Machine
+from epochfence.pool.machines import Machine
 from epochfence.pool.standbys import assign_standbys
 from epochfence.pool.table import MachineEvent, MachineTable, Reply
 from epochfence.pool.trials import StragglerTrials
@@ -53,6 +54,7 @@ class PoolMachine:
         self._table = MachineTable()
         self._cordons = Cordons(self._table)
         self._trials = StragglerTrials(self._table, self._cordons)
+        self._delays = AnswerDelays()
         self._connections: dict[int, Machine] = {}
         self._arrivals: dict[str, Machine] = {}
         self.review_at = math.inf
@@ -121,15 +123,22 @@ class PoolMachine:
         machine_id = report.record.machine_id
         machine = self._table.machines.setdefault(machine_id, Machine(report, now))
         if machine.connection is not None:
+            # A late report on it would displace the new connection, unnoticed by the launcher.
             self._connections.pop(machine.connection)
+            refusal = Refusal(f"{machine.name} has a newer connection", is_retryable=True)
+            self._table.outputs.append(Reply(machine.connection, refusal))
         self._connections[connection] = machine
         machine.connection, machine.sent = connection, (None, -math.inf)
+        machine.unanswered_since = math.inf  # The time without a connection is no answer's delay.
+        if report.record.position not in (machine.report.record.position, machine.position):
+            machine.is_absent = True  # Another service has moved it, so it arrives again.
         self.handle_report(connection, report, now)
 
     def handle_report(self, connection: int, report: MachineReport, now: float) -> None:
         machine = self._connections[connection]
         previous = machine.report
         machine.set_report(report)
+        self._delays.record_answer(machine, now - machine.unanswered_since, now)
         machine.heard_at, machine.unanswered_since = now, math.inf
         if report.process_id == previous.process_id and report.crash_count > previous.crash_count:
             machine.crash_times.append(now)
@@ -139,7 +148,8 @@ class PoolMachine:
             machine.position = None  # A resize has released its members.
         if machine.is_absent:
             self._arrivals[machine.id] = machine
-            if report is not previous and report.process_id == previous.process_id:
+            is_same_process = report is not previous and report.process_id == previous.process_id
+            if is_same_process or report.launcher_id is not None:
                 self._record_return(now)
         self.review_at = min(self.review_at, max(now, self._reviewed_at + self._interval))
 
@@ -165,7 +175,7 @@ class PoolMachine:
         self._changed_at = now
 
     def _record_return(self, now: float) -> None:
-        """A process of an absent machine is still running, so a partition is ending."""
+        """A process of an absent machine was running, so a partition or a takeover is ending."""
         if now - self._returned_at > RETURN_SECONDS:
             self._returns_began_at = now
         self._returned_at = now
@@ -178,8 +188,14 @@ class PoolMachine:
         is_quiet = now - self._changed_at > MOVE_QUIET_SECONDS
         return view.is_training or is_quiet or now - self._changes_began_at > MOVE_LIMIT_SECONDS
 
+    def _is_silent(self, machine: Machine, now: float) -> bool:
+        """Return whether neither the launcher nor its group has responded within the timeout."""
+        seconds = now - max(machine.unanswered_since, machine.group_seen_at)
+        return seconds > 0 and seconds > self._delays.get_timeout(machine)
+
     def _detect_absences(self, view: JobView, now: float) -> None:
         table, has_paused = self._table, now - self._reviewed_at > PAUSE_SECONDS + self._interval
+        self._delays.review_delays(now)
         for machine in list(table.machines.values()):
             if has_paused and machine.unanswered_since < now:
                 machine.unanswered_since = now
@@ -188,8 +204,9 @@ class PoolMachine:
                     self._record_return(now)
                 if now - machine.heard_at > FORGET_SECONDS and machine.connection is None:
                     del table.machines[machine.id]
-            # Working members outweigh a launcher that is only slow.
-            elif now - machine.unanswered_since > ABSENCE_SECONDS and not machine.find_group(view):
+            elif group := machine.find_group(view):
+                machine.record_group(group, now)  # Working members outweigh a slow launcher.
+            elif self._is_silent(machine, now):
                 machine.is_absent = True
                 table.add_event(machine, "is absent")
                 self._record_presence_change(now)

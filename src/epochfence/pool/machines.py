@@ -13,8 +13,6 @@ from epochfence.protocol.pool import (
     MachineStatus,
 )
 
-ABSENCE_SECONDS = 2.5
-"""A machine is absent once it has answered nothing for this long."""
 MAX_CRASH_TIMES = 16
 
 
@@ -32,9 +30,12 @@ class Machine:
         self.is_on_trial = False
         """It has left a slow group, and gets no position until its replacement is measured."""
         self._has_run_members = False
+        self.has_trained_members = False
+        """Its members were in an epoch when last seen, and its launcher has reported no others."""
         self.detail = ""
         self.heard_at = self.arrived_at = now
         self.unanswered_since = math.inf
+        self.group_seen_at = -math.inf
         self.sent: tuple[AssignMachine | None, float] = (None, -math.inf)
         self.crash_times: deque[float] = deque(maxlen=MAX_CRASH_TIMES)
 
@@ -60,8 +61,12 @@ class Machine:
         return self._has_run_members or bool(self.report.record.recorded_epochs)
 
     def set_report(self, report: MachineReport) -> None:
+        self.has_trained_members &= report.launcher_id == self.report.launcher_id
         self.report = report
         self._has_run_members |= report.launcher_id is not None
+
+    def record_group(self, group: GroupView, now: float) -> None:
+        self.group_seen_at, self.has_trained_members = now, group.is_member
 
     def get_recorded_epoch(self, position: int | None) -> EpochKey:
         return self.report.record.get_recorded_epoch(position)

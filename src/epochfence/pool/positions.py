@@ -1,6 +1,7 @@
 """Decides which machine has each position: after an arrival, and when one is vacant."""
 
-from collections.abc import Iterable
+from collections import Counter
+from collections.abc import Container, Iterable
 from dataclasses import replace
 
 from epochfence.pool.candidates import Candidate, Team, has_newest_disk
@@ -19,9 +20,16 @@ def is_new_job(table: MachineTable, view: JobView) -> bool:
     return view.epoch == NO_EPOCH and not any(r.job_id or r.recorded_epochs for r in records)
 
 
-def _describe_machine(machine: Machine) -> Candidate:
+def _find_shared_hosts(table: MachineTable) -> set[str]:
+    counts = Counter(machine.report.host for machine in table.machines.values())
+    return {host for host, count in counts.items() if count > 1}
+
+
+def _describe_machine(machine: Machine, shared_hosts: Container[str] = ()) -> Candidate:
+    """Without --failure-domain, the launchers of one host are a domain."""
     report = machine.report
-    return Candidate(machine.id, report.failure_domain, report.record.recorded_epochs)
+    domain = report.failure_domain or (report.host if report.host in shared_hosts else "")
+    return Candidate(machine.id, domain, report.record.recorded_epochs)
 
 
 def _release_position(table: MachineTable, machine: Machine, successor: str) -> None:
@@ -90,11 +98,11 @@ def restore_recorded_positions(table: MachineTable, view: JobView, *, may_fill: 
                 break
 
 
-def _list_teams(shape: PoolShape, view: JobView, holders: dict[int, Machine]) -> list[Team]:
+def _list_teams(shape: PoolShape, view: JobView, holders: dict[int, Candidate]) -> list[Team]:
     size = shape.machines_per_group
     starts = range(0, shape.count_positions(view.group_count), size)
     return [
-        Team(positions, {p: _describe_machine(holders[p]) for p in positions if p in holders})
+        Team(positions, {p: holders[p] for p in positions if p in holders})
         for positions in (range(start, start + size) for start in starts)
     ]
 
@@ -141,7 +149,8 @@ def fill_vacancies(
     # A machine that is leaving a position still drains its members.
     pending = {m.report.record.position for m in table.iter_present() if not m.is_settled}
     pending.update(position for position, machine in holders.items() if not machine.is_settled)
-    teams = _list_teams(shape, view, holders)
+    hosts = _find_shared_hosts(table)
+    teams = _list_teams(shape, view, {p: _describe_machine(m, hosts) for p, m in holders.items()})
 
     def is_open(team: Team) -> bool:
         groups = shape.get_groups(team.positions.start)
@@ -149,7 +158,7 @@ def fill_vacancies(
         return bool(team.list_vacancies()) and not is_taken and pending.isdisjoint(team.positions)
 
     open_teams = list(filter(is_open, teams))
-    spares = [_describe_machine(machine) for machine in table.machines.values() if machine.is_spare]
+    spares = [_describe_machine(m, hosts) for m in table.machines.values() if m.is_spare]
     may_mix_domains |= len(spares) >= sum(len(team.list_vacancies()) for team in open_teams)
     limits = _create_limits(table, view, shape, teams)
     limits = replace(limits, may_mix_domains=may_mix_domains, may_move=may_move)

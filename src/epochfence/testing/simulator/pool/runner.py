@@ -9,7 +9,7 @@ from epochfence.protocol.pool import CordonMachine
 from epochfence.quorum.settings import QuorumSettings, get_majority
 from epochfence.testing.simulator.invariants import InvariantError, require
 from epochfence.testing.simulator.pool.job import PoolJob
-from epochfence.testing.simulator.pool.launcher import Machine
+from epochfence.testing.simulator.pool.launcher import LauncherProcess, Machine
 from epochfence.testing.simulator.runner import SeedResult
 from epochfence.testing.simulator.world import World, connect_processes
 
@@ -18,6 +18,8 @@ CONVERGENCE_SECONDS = 700.0
 """This includes the longest readmission backoff."""
 REPLACEMENT_SECONDS = 5.0
 SETTLE_SECONDS = 8.0
+OVERLOAD_SECONDS, MAX_OVERLOAD_PAUSE_SECONDS = 50.0, 6.0
+OVERLOAD_SEED_INTERVAL = 4
 
 
 def wait_until(job: PoolJob, is_done: Callable[[], object], timeout: float, goal: str) -> None:
@@ -131,6 +133,37 @@ def _check_power_loss(job: PoolJob) -> None:
     require(_get_positions(job) == expected, "P6", f"{expected} became {_get_positions(job)}")
 
 
+def _pause_repeatedly(job: PoolJob, launcher: LauncherProcess, end_time: float) -> None:
+    world, processes = job.world, [launcher, *launcher.members]
+
+    def resume_processes() -> None:
+        for process in processes:
+            process.resume()
+        if world.now < end_time:
+            repeat = partial(_pause_repeatedly, job, launcher, end_time)
+            world.schedule_action(world.random.uniform(0.3, 1.0), repeat)
+
+    for process in processes:
+        process.is_paused = True
+    world.schedule_action(world.random.uniform(0, MAX_OVERLOAD_PAUSE_SECONDS), resume_processes)
+
+
+def check_overloaded_resume(job: PoolJob) -> None:
+    """No machine moves while the heals after a power loss keep pausing all machines."""
+    move_count, copy_speed = job.move_count, job.copy_speed
+    cut_power(job)
+    job.copy_speed = 0  # No copy ends during the overload.
+    start_everything(job, 2.0)
+    job.world.run_until(job.world.now + 3)
+    for launcher in job.iter_launchers():
+        _pause_repeatedly(job, launcher, job.world.now + OVERLOAD_SECONDS)
+    job.world.run_until(job.world.now + OVERLOAD_SECONDS + MAX_OVERLOAD_PAUSE_SECONDS)
+    job.copy_speed = copy_speed
+    wait_for_groups(job, job.settings.group_count)
+    text = f"an overload has caused {job.move_count - move_count} moves"
+    require(job.move_count == move_count, "P6", text)
+
+
 def _check_cordon(job: PoolJob) -> None:
     """A spare replaces a cordoned machine, which a later service does not use either."""
     machine = job.world.random.choice([m for m in job.machines if m.record.position is not None])
@@ -232,6 +265,8 @@ def simulate_pool_seed(seed: int, trace: Callable[[str], None] | None = None) ->
             _check_cordon(job)
         _check_lost_machines(job)
         _check_power_loss(job)
+        if seed % OVERLOAD_SEED_INTERVAL == 0:
+            check_overloaded_resume(job)
     except InvariantError as error:
         failure = str(error)
     except Exception:
