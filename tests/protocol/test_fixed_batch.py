@@ -100,7 +100,8 @@ def test_survivors_share_the_list_of_a_lost_group(group_count, list_length):
 def test_each_batch_is_saved_once_or_pending_or_quarantined(random, counts, period):
     schedule, step, consumed = Schedule(), 1, []
     for _ in range(60):
-        state = SimpleNamespace(change=SimpleNamespace(batch_faults={}), suspicion=Suspicion())
+        change = SimpleNamespace(batch_faults={})
+        state = SimpleNamespace(change=change, suspicion=Suspicion(), epoch=None)
         for group, indexes in get_batch_lists(schedule, step).items():
             for index in [index for index in indexes if index % period == 0][:1]:
                 fault = random.choice(["exited", "hung", "non_finite", "outlier"])

@@ -242,6 +242,7 @@ def create_faulty_histories(draw):
         state = SimpleNamespace(
             change=SimpleNamespace(batch_faults=faults),
             suspicion=Suspicion(),
+            epoch=None,
         )
         requeued = {i for i in list_quarantined_batches(schedule) if random.random() < share}
         retained = set(list_quarantined_batches(schedule)) - requeued

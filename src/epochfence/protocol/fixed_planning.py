@@ -14,7 +14,11 @@ from epochfence.protocol.batch_counts import (
     get_batch_count,
     get_max_batch_count,
 )
-from epochfence.protocol.planning import MAX_SUSPECT_ROW_COUNT, find_replacement_distance
+from epochfence.protocol.planning import (
+    MAX_CONCURRENT_EXITS,
+    MAX_SUSPECT_ROW_COUNT,
+    find_replacement_distance,
+)
 from epochfence.protocol.records import BatchCounts, BatchLists, FailedBatch, Schedule
 from epochfence.protocol.schedule import (
     advance_index,
@@ -76,6 +80,12 @@ class _Row:
     def __init__(self, shares: dict[int, int], batch_count: int) -> None:
         self._shares, self._batch_count = shares, batch_count
         self.lists: dict[int, list[int]] = {group: [] for group in shares}
+        self._exit_count = 0
+
+    def reserve_retry(self, suspect: FailedBatch) -> bool:
+        """Return False if `suspect` would exceed the row's limit of batches that have crashed."""
+        self._exit_count += suspect.fault == "exited"
+        return suspect.fault != "exited" or self._exit_count <= MAX_CONCURRENT_EXITS
 
     @property
     def free_count(self) -> int:
@@ -106,7 +116,7 @@ def _is_retried_at_once(suspect: FailedBatch, step: int, has_hung: bool) -> bool
         return True
     if has_hung or suspect.fault == "hung":
         return False
-    return suspect.step < step or len(suspect.groups) < ATTEMPTS_PER_STEP
+    return suspect.step < step or 0 < len(suspect.groups) < ATTEMPTS_PER_STEP
 
 
 def _plan_retry_rows(
@@ -122,7 +132,7 @@ def _plan_retry_rows(
         row = _Row(shares, get_batch_count(counts, step + len(rows)))
         for suspect in list(deferred):
             # A repeated hang is found quickly once a new process has a usual computation time.
-            if row.free_count and (rows or suspect.fault != "hung"):
+            if row.free_count and (rows or suspect.fault != "hung") and row.reserve_retry(suspect):
                 row.lists[row.list_candidates(suspect)[0]].append(suspect.batch_index)
                 deferred.remove(suspect)
         row.distribute_batches(pool.take_batches(row.free_count))
@@ -177,7 +187,7 @@ def plan_fixed_schedule(
         suspect = suspects[index]
         is_due = index in old_batches or suspect.is_blocking
         is_due &= is_reproducible or _is_retried_at_once(suspect, first_step, has_hung)
-        if is_due and row.free_count:
+        if is_due and row.free_count and (is_reproducible or row.reserve_retry(suspect)):
             candidates = row.list_candidates(suspect)
             row.lists[min(candidates, key=rejected.__contains__)].append(index)
         else:

@@ -1,13 +1,13 @@
 """Derives the next schedule from the previous one, for a global batch of one batch per group."""
 
 from bisect import bisect_left
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Collection, Iterable, Sequence
 from itertools import chain, product
 
 from msgspec.structs import replace
 
-from epochfence.protocol.records import FailedBatch, Schedule
+from epochfence.protocol.records import BatchFault, FailedBatch, Schedule
 from epochfence.protocol.schedule import (
     advance_index,
     find_batch_position,
@@ -16,6 +16,10 @@ from epochfence.protocol.schedule import (
 )
 
 MAX_SUSPECT_ROW_COUNT = 64
+MAX_CONCURRENT_EXITS = 8
+"""More exits may have a common cause, such as a preemption. So no step retries more of them."""
+MAX_SCHEDULED_EXIT_COUNT = 16 * MAX_CONCURRENT_EXITS
+"""Further batches that have crashed wait in the pool, which bounds the explicit rows."""
 BATCH_DISTANCE_PER_HANG = 8
 MAX_BATCH_DISTANCE = 64
 MIN_ADJACENT_COUNT = 4
@@ -63,18 +67,19 @@ class _Assignment:
         self._assign_batch(0, group, batch_index)
 
     def assign_suspect(
-        self, suspect: FailedBatch, first_row_index: int, suspects: Collection[int]
-    ) -> None:
-        """Assign `suspect` to a group on which it has failed least, in a new row if necessary."""
+        self, suspect: FailedBatch, row_indexes: Iterable[int], suspects: Collection[int]
+    ) -> int | None:
+        """Assign `suspect` to a group on which it has failed least, and return the row's index."""
         rows, fewest = self.rows, min(map(suspect.groups.count, self._contributors))
         candidates = [g for g in self._contributors if suspect.groups.count(g) == fewest]
-        for index, group in product(range(first_row_index, MAX_SUSPECT_ROW_COUNT), candidates):
+        for index, group in product(row_indexes, candidates):
             rows += [{} for _ in range(len(rows), index + 1)]
             # A crash in a speculative computation may be attributed to the group's previous batch.
             neighbors = (row.get(group) for row in rows[max(0, index - 1) : index + 2])
             if group not in rows[index] and not any(batch in suspects for batch in neighbors):
                 self._assign_batch(index, group, suspect.batch_index)
-                return
+                return index
+        return None
 
     def fill_first_row_with_new_batches(self, distance: int) -> None:
         """The first `distance` new batches are left for later rows."""
@@ -131,8 +136,8 @@ def find_replacement_distance(
     return distance if has_new_batch_failed else 0
 
 
-def _has_hung(suspects: Collection[FailedBatch], step: int) -> bool:
-    return any(batch.step == step and batch.fault == "hung" for batch in suspects)
+def _has_failed(suspects: Collection[FailedBatch], step: int, fault: BatchFault) -> bool:
+    return any(batch.step == step and batch.fault == fault for batch in suspects)
 
 
 def _assign_suspects(
@@ -145,7 +150,12 @@ def _assign_suspects(
     is_first_row_open: bool,
 ) -> None:
     # A second hang in one step would take twice as long to detect, so that step retries nothing.
-    has_hung = _has_hung(suspects.values(), first_step)
+    has_hung = _has_failed(suspects.values(), first_step, "hung")
+    # Each further crash in that step would cost another restart.
+    has_exited = _has_failed(suspects.values(), first_step, "exited")
+    exited = {index for index, batch in suspects.items() if batch.fault == "exited"}
+    rows = enumerate(assignment.rows if exited else ())
+    exit_counts = Counter({index: len(exited.intersection(row.values())) for index, row in rows})
     for index in sorted(assignment.unassigned.intersection(suspects)):
         suspect = suspects[index]
         # Beside a tiny gradient, every replacement for this batch would be an outlier too.
@@ -156,7 +166,14 @@ def _assign_suspects(
         # Row 0 may be a process's first computation, in which a hang looks like a compilation.
         may_hang = has_hung or suspect.fault == "hung"
         is_immediate = is_first_row_open and suspect.step < first_step and not may_hang
-        assignment.assign_suspect(suspect, 0 if is_immediate else DEFERRED_ROW_INDEX, suspects)
+        is_immediate &= not (has_exited and index in exited)
+        row_indexes = range(0 if is_immediate else DEFERRED_ROW_INDEX, MAX_SUSPECT_ROW_COUNT)
+        if index not in exited:
+            assignment.assign_suspect(suspect, row_indexes, suspects)
+        elif exit_counts.total() < MAX_SCHEDULED_EXIT_COUNT:
+            open_rows = (each for each in row_indexes if exit_counts[each] < MAX_CONCURRENT_EXITS)
+            if (row_index := assignment.assign_suspect(suspect, open_rows, suspects)) is not None:
+                exit_counts[row_index] += 1
 
 
 def plan_schedule(

@@ -11,6 +11,7 @@ from epochfence.quorum.state.links import LinkEvidence
 MAX_TIMEOUT_FACTOR = 8.0
 TIMEOUT_DECAY = 0.9
 RECENT_STEP_COUNT = 64
+RECENT_MASS_EXIT_COUNT = 4
 MAX_EVEN_RATIO = 2.0
 """A step is even if its slowest contributor took at most this multiple of its fastest one."""
 
@@ -44,6 +45,8 @@ class Suspicion:
         """By group, the batch of its last exclusion as late."""
         self._hung_batches: dict[int, int] = {}
         """Those of `_late_batches` whose computation then exceeded the progress timeout."""
+        self._mass_exits: dict[int, set[int]] = {}
+        """By epoch, the batches of the last few changes in which many groups exited at once."""
         self._started_batches: dict[int, tuple[int, int | None]] = {}
         """By group, the step and the batch of its last BatchStarted."""
         self.audit_failures: dict[int, AuditFailure] = {}
@@ -139,6 +142,13 @@ class Suspicion:
 
     def forget_hangs(self, batch_indexes: set[int]) -> None:
         self._hung_batches = {g: i for g, i in self._hung_batches.items() if i not in batch_indexes}
+
+    def record_mass_exit(self, epoch_number: int, batch_indexes: set[int]) -> int:
+        """Return how many of `batch_indexes` were also in a mass exit of another recent epoch."""
+        earlier = [entry for entry in self._mass_exits.items() if entry[0] != epoch_number]
+        earlier = earlier[-RECENT_MASS_EXIT_COUNT:]
+        self._mass_exits = dict([*earlier, (epoch_number, batch_indexes)])
+        return len(batch_indexes & set().union(*(indexes for _, indexes in earlier)))
 
     def record_modification(self, group: int, digest: str, contributors: Iterable[int]) -> bool:
         """Return whether all of several contributors have now reported `digest`."""

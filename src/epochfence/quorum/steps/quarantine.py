@@ -1,11 +1,16 @@
 """Tells a bad batch from a bad group, by retrying the batch on other groups in other steps."""
 
+from bisect import bisect_left
+from collections import Counter
+
 from msgspec.structs import replace
 
 from epochfence.protocol.batch_counts import get_max_batch_count
 from epochfence.protocol.fixed_planning import ATTEMPTS_PER_STEP
+from epochfence.protocol.planning import MAX_CONCURRENT_EXITS
 from epochfence.protocol.records import BatchFault, FailedBatch, Schedule
 from epochfence.protocol.schedule import (
+    find_batch_position,
     find_suspect,
     get_batch_indexes,
     get_batch_list,
@@ -16,8 +21,6 @@ from epochfence.quorum.epochs.removal import require_epoch_change
 from epochfence.quorum.state import Group, JobState, format_groups
 
 ATTEMPT_COUNT = 3
-MAX_CONCURRENT_EXITS = 8
-"""More exits in one epoch have a common cause, such as a preemption."""
 MIN_CAPACITY = 8
 MIN_SUSPECTS_PER_STEP = 16
 MAX_CAPACITY = 10_000
@@ -66,6 +69,54 @@ def record_fault(state: JobState, group: Group, fault: BatchFault) -> bool:
     return False
 
 
+def _list_mass_exit(state: JobState) -> list[int]:
+    """Return the groups that this change has lost, if they are so many that no exit counts.
+
+    In a preemption, only some groups are seen to exit. The others fall silent or are restarted.
+    """
+    faults = state.change.batch_faults
+    groups = [group for group, fault in faults.items() if fault == "exited"]
+    if groups and state.epoch:
+        lost = (group for group in state.epoch.groups if not state.groups[group].is_member)
+        groups += (group for group in lost if group not in faults)
+    return groups if len(groups) > MAX_CONCURRENT_EXITS else []
+
+
+def _add_mass_exit(
+    state: JobState, indexes: set[int], step: int, suspects: dict[int, FailedBatch]
+) -> None:
+    """Make the batches of a repeated mass exit suspects, without counting an attempt.
+
+    The step then gets other batches, and later steps retry these a few at a time.
+    """
+    repeated_count = state.suspicion.record_mass_exit(state.epoch_number, indexes)
+    is_range_known = any(not batch.groups for batch in suspects.values())
+    if repeated_count > MAX_CONCURRENT_EXITS or is_range_known:
+        for index in sorted(indexes):
+            batch = suspects.get(index) or FailedBatch(index, (), step, "exited")
+            suspects[index] = replace(batch, step=step)
+
+
+def _get_capacity(schedule: Schedule, step: int, suspects: dict[int, FailedBatch]) -> float:
+    """Return how many batches the quarantine may hold.
+
+    The longest range of failed batches counts as one failure, since one corrupt file may exceed
+    any share of the batches so far. A consumed batch ends a range.
+    """
+    if schedule.is_reproducible:  # Faults could otherwise decide which batches a step has.
+        return 0
+    attempted = [index for index, batch in suspects.items() if batch.groups]
+    capacity = MAX_FAILED_SHARE * schedule.next_index - len(attempted)
+    failed = (*attempted, *list_quarantined_batches(schedule))
+    if len(failed) >= MIN_CAPACITY:
+        position = find_batch_position(schedule, step)
+        pending = position.pending_batch_indexes
+        # The batches of one range have equally many consumed ones below them.
+        lengths = Counter(min(i - bisect_left(pending, i), position.batch_count) for i in failed)
+        capacity += max(lengths.values()) - 1
+    return min(max(MIN_CAPACITY, capacity), MAX_CAPACITY)
+
+
 def apply_faults(state: JobState, schedule: Schedule, step: int, group_count: int) -> Schedule:
     """Return `schedule` with a failed attempt on the batch that each failed group has in `step`."""
     suspects = {batch.batch_index: batch for batch in schedule.suspects}
@@ -78,14 +129,16 @@ def apply_faults(state: JobState, schedule: Schedule, step: int, group_count: in
         # Every batch fails in this step, so the state or the program is at fault.
         suspects = {i: b for i, b in suspects.items() if b.step != step or b.is_blocking}
     quarantined = list(schedule.quarantined)
-    capacity = MAX_FAILED_SHARE * schedule.next_index - len(suspects)
-    capacity = min(max(MIN_CAPACITY, capacity), MAX_CAPACITY)
+    capacity = _get_capacity(schedule, step, suspects)
     step_attempt_count = ATTEMPTS_PER_STEP if schedule.batch_counts else 1
-    if schedule.is_reproducible:  # Faults could otherwise decide which batches a step has.
-        capacity, step_attempt_count = 0, 2 * ATTEMPT_COUNT
+    if schedule.is_reproducible:
+        step_attempt_count = 2 * ATTEMPT_COUNT
     required_group_count = min(ATTEMPT_COUNT, group_count, max_batch_count or group_count)
     faults = state.change.batch_faults
-    if list(faults.values()).count("exited") > MAX_CONCURRENT_EXITS:
+    if lost_groups := _list_mass_exit(state):
+        if not schedule.is_reproducible:
+            found = (find_computed_batch(state, schedule, step, group) for group in lost_groups)
+            _add_mass_exit(state, {each for each in found if each is not None}, step, suspects)
         faults = {group: fault for group, fault in faults.items() if fault != "exited"}
     for group, fault in faults.items():
         if (index := find_computed_batch(state, schedule, step, group)) is None:
