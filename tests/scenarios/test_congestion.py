@@ -25,6 +25,17 @@ def test_silent_link_counts_only_once_the_all_reduce_has_stopped_everywhere():
     assert job.wait_for_epoch().groups == (0, 1, 2)
 
 
+def test_late_heartbeats_are_a_stall_only_once_the_all_reduce_has_stopped():
+    job = recover_job()
+    job.responsive -= {1, 2, 3}
+    job.heartbeat_fields[0]["is_receiving"] = True
+    job.run_for(3)
+    assert job.get_status().stall_reason is None
+    job.heartbeat_fields[0].clear()
+    job.run_for(0.1)
+    assert job.get_status().stall_kind == "below_minimum"
+
+
 @pytest.mark.parametrize(("checksums", "is_kept"), [(COMMIT.value.checksums, True), ((), False)])
 def test_admitted_learner_may_miss_the_start_of_its_epoch(checksums, is_kept):
     previous = create_epoch()

@@ -254,6 +254,9 @@ def _find_epoch_stall(state: JobState, members: list[Group]) -> Stall | None:
     if state.epoch and (text := describe_blocking_batch(state.schedule, state.saved_step + 1)):
         return "bad_batches", text
     healthy = {g.id for g in members if state.is_responsive(g)}
+    # A dead member soon stops the all-reduce everywhere. A busy link only delays its heartbeats.
+    if any(state.groups[group_id].session.heartbeat.is_receiving for group_id in healthy):
+        healthy = {g.id for g in members if g.has_reported}
     healthy.update(group.id for group in membership.get_ready_learners(state))
     stale = state.attempt.tally.stale_reports
     repeating = (g for g in state.configured_groups if g.id in stale or not g.is_member)
