@@ -1,4 +1,5 @@
 import math
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -6,11 +7,13 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from epochfence.aggregator.batch import MessageBatch
-from epochfence.aggregator.frames import ChildMessages
+from epochfence.aggregator.frames import ChildMessages, Delivery
+from epochfence.aggregator.uplink import Uplink
 from epochfence.errors import ProtocolError
 from epochfence.group.context import Gather
 from epochfence.protocol.columns import decode_columns, encode_columns
 from epochfence.protocol.rank_messages import Applied, RankReply, Reduced
+from epochfence.transport.framing import MAX_FRAME_BYTES
 
 REPLIES = st.none() | st.builds(Reduced, st.integers(0, 1), st.none() | st.floats(0, 1))
 REPLIES |= st.builds(Applied, st.integers(0, 1), st.text("ab", max_size=1), st.just(""))
@@ -21,10 +24,11 @@ def create_columns(replies):
 
 
 def iter_forwarded_messages(batch):
-    data = msgspec.msgpack.encode(batch.create_frame())
-    for run in msgspec.msgpack.decode(data, type=ChildMessages[RankReply]).runs:
-        columns = decode_columns(run.first, len(run.tunnel_ids), run.columns)
-        yield from zip(run.tunnel_ids, columns.list_messages(), strict=True)
+    for payload in batch.iter_payloads():
+        assert len(payload) <= MAX_FRAME_BYTES
+        for run in msgspec.msgpack.decode(payload, type=ChildMessages[RankReply]).runs:
+            columns = decode_columns(run.first, len(run.tunnel_ids), run.columns)
+            yield from zip(run.tunnel_ids, columns.list_messages(), strict=True)
 
 
 @given(st.lists(st.tuples(st.integers(0, 4), REPLIES)))
@@ -45,6 +49,30 @@ def test_batch_joins_the_runs_of_interleaved_types():
         batch.add_message(tunnel_id, Applied(8, str(tunnel_id), ""))
     runs = [(run.tunnel_ids, [*run.columns]) for run in batch.create_frame().runs]
     assert runs == [([0, 1, 2], []), ([0, 1, 2], ["checksum"])]
+
+
+def test_large_batch_is_split_into_ordered_frames_within_the_limit():
+    batch, arrivals = MessageBatch(), []
+    for tunnel_id in range(20):
+        for message in (Applied(8, f"{tunnel_id:02}" * (1 << 19), ""), Reduced(9), None):
+            batch.add_message(tunnel_id, message, is_first=type(message) is Applied)
+            arrivals.append((tunnel_id, message))
+    forwarded = list(iter_forwarded_messages(batch))
+    assert sorted(forwarded, key=lambda entry: entry[0]) == arrivals
+    assert list(dict(forwarded)) == list(range(20))
+
+
+def test_large_deliveries_are_split_into_ordered_frames_within_the_limit():
+    uplink, frames = Uplink(RankReply, None, None, None), []
+    uplink._connection = SimpleNamespace(send_message=frames.append)
+    deliveries = [Delivery([tunnel_id], [bytes(1 << 20)]) for tunnel_id in range(20)]
+    for delivery in deliveries:
+        uplink.queue_messages(delivery.tunnel_ids, delivery.messages)
+    uplink.flush_messages()
+    payloads = list(map(msgspec.msgpack.encode, frames))
+    assert max(map(len, payloads)) <= MAX_FRAME_BYTES
+    decoder = msgspec.msgpack.Decoder(list[Delivery[bytes]])
+    assert [each for payload in payloads for each in decoder.decode(payload)] == deliveries
 
 
 def test_columns_keep_the_sign_of_zero():

@@ -6,12 +6,10 @@ import signal
 import sys
 import time
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
-from epochfence.group import leader
 from epochfence.launcher.rendezvous import RendezvousClient
 from epochfence.launcher.watcher import StatusWatcher
 from epochfence.member.settings import load_settings
@@ -165,7 +163,7 @@ def test_launchers_meet_through_an_aggregator_and_without_it(job):
 def test_only_a_group_that_is_silent_behind_an_aggregator_at_two_reviews_is_recalled(monkeypatch):
     recalled = []
 
-    async def record_recall(address, credentials, timeout):
+    async def record_recall(address, channel, credentials, timeout):
         recalled.append(address.port)
 
     async def review_sessions():
@@ -181,7 +179,7 @@ def test_only_a_group_that_is_silent_behind_an_aggregator_at_two_reviews_is_reca
             assert recalled == expected
             state.groups[2].session.record_liveness(0.65 if now > 0.5 else 0.0)
 
-    monkeypatch.setattr(aggregators, "recall_child", record_recall)
+    monkeypatch.setattr(aggregators, "reach_child", record_recall)
     asyncio.run(review_sessions())
 
 
@@ -230,16 +228,3 @@ def test_messages_in_a_tunnel_wait_for_the_last_direct_one(is_tunnel_closed):
     service.handle_move(direct, move)
     assert received == ["early", *["closed"] * is_tunnel_closed]
     assert direct.messages == [move, "closed"]
-
-
-@pytest.mark.parametrize(
-    ("advance_age", "stall_age", "is_closed"), [(0, 60, True), (1, 60, False), (0, 0, False)]
-)
-def test_recall_ends_a_session_unless_its_leader_was_stalled(
-    monkeypatch, advance_age, stall_age, is_closed
-):
-    monkeypatch.setattr(leader, "time", SimpleNamespace(monotonic=lambda: 0.0))
-    link = SimpleNamespace(is_aggregated=True, connection=RecordingLink())
-    own = SimpleNamespace(_sessions={0: link}, _advanced_at=-advance_age, _stalled_at=-stall_age)
-    leader.Leader.leave_aggregator(own)
-    assert link.connection.messages == ["closed"] * is_closed

@@ -147,26 +147,6 @@ def test_hang_in_the_first_computation_of_a_resume_is_detected(was_stopped):
     check_promise(job.get_status().counters["removals"])
 
 
-@parametrize_trigger("loses_proposal", False, True, "only a synced proposal keeps a membership")
-def test_member_whose_session_closes_in_an_epoch_change_stays(loses_proposal):
-    """The crash of an aggregator's host starts an epoch change, and then closes its tunnels."""
-    runner = ScenarioRunner(seed=0)
-    runner.run_script(f"""
-        job group_count=5 min_replicas=3
-        start A,0,1,2,3,4
-        save-steps A 0,1,2,3,4
-        {"hold A 3 Propose" * loses_proposal}
-        kill 4
-        wait A epoch=2
-        expect A groups=0,1,2,3
-        disconnect A 3
-        release A
-        sleep 5
-    """)
-    status = get_status(runner)
-    check_promise(status.counters["removals"] == 1, [each.cause for each in status.recent_epochs])
-
-
 @parametrize_trigger("fault", "kill", "lose-disk", "only the leaders and the log had the commit")
 def test_rank_gets_on_saved_once_per_step(received_steps, fault):
     runner = start_scenario("group_size=2")

@@ -1,11 +1,13 @@
 """Orders the messages of one frame into runs of one type, which the parent handles at once."""
 
+from collections.abc import Iterator
 from typing import Any
 
-from msgspec import Struct
+from msgspec import Raw, Struct
 
-from epochfence.aggregator.frames import ChildMessages, MessageRun
+from epochfence.aggregator.frames import MAX_BATCH_BYTES, ChildMessages, MessageRun
 from epochfence.protocol.columns import encode_columns
+from epochfence.transport.framing import encode_payload
 
 
 class MessageBatch:
@@ -36,3 +38,16 @@ class MessageBatch:
             else:
                 runs += map(MessageRun, ([tunnel_id] for tunnel_id in tunnel_ids), messages)
         return ChildMessages(runs)
+
+    def iter_payloads(self) -> Iterator[Raw]:
+        """Yield the encoded frames of this batch, of at most MAX_BATCH_BYTES or one message."""
+        payload, middle = encode_payload(self.create_frame()), self.message_count // 2
+        if len(payload) <= MAX_BATCH_BYTES or not middle:
+            yield Raw(payload)
+            return
+        entries = [entry for _, *run in self._runs for entry in zip(*run, strict=True)]
+        for half in (entries[:middle], entries[middle:]):
+            batch = MessageBatch()
+            for tunnel_id, message in half:
+                batch.add_message(tunnel_id, message, is_first=True)
+            yield from batch.iter_payloads()

@@ -1,7 +1,7 @@
 """The frames between an aggregator and its parent.
 
 A tunnel stands for one connection of a child. The aggregator keeps each tunnel's order, and neither
-stores nor answers a message, so its loss equals the loss of those connections.
+stores nor answers a member's message, so its loss equals the loss of those connections.
 """
 
 from typing import Generic
@@ -10,6 +10,9 @@ from msgspec import Raw
 
 from epochfence.protocol.records import Address, Record
 from epochfence.transport.framing import MessageT
+
+MAX_BATCH_BYTES = 4 << 20
+"""A larger frame is split, unless it has only one message."""
 
 
 class Registration(Record, frozen=True, array_like=True):

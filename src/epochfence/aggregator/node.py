@@ -19,7 +19,7 @@ from epochfence.errors import RefusedError
 from epochfence.protocol.own_checksums import select_own_checksums
 from epochfence.protocol.rank_messages import RankCommand, RankHeartbeat, RankReply
 from epochfence.protocol.records import Address
-from epochfence.protocol.service_messages import Heartbeat
+from epochfence.protocol.service_messages import Heartbeat, KeepAlive
 from epochfence.transport.connection import Connection
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import Channel
@@ -129,6 +129,8 @@ class Aggregator:
     def _add_message(self, tunnel_id: int, message: object, *, is_first: bool = False) -> None:
         self._batch.add_message(tunnel_id, message, is_first=is_first)
         message_type = type(message)
+        if message_type is KeepAlive and (watchdog := self._children.get(tunnel_id)):
+            watchdog.send_message(message)  # Without this echo, it connects to the parent.
         if message_type is self._protocol.heartbeat_type:
             delay = HEARTBEAT_DELAY_SECONDS
         else:
@@ -150,7 +152,8 @@ class Aggregator:
         batch, self._batch = self._batch, MessageBatch()
         self._flush_at, self._timer = math.inf, None
         if self._parent and batch.message_count:
-            self._parent.send_message(batch.create_frame())
+            for payload in batch.iter_payloads():
+                self._parent.send_message(payload)
 
     def _deliver_messages(self, deliveries: _ParentFrame) -> None:
         """Each child gets its messages of this frame in one write."""

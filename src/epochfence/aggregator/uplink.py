@@ -8,7 +8,7 @@ from typing import Any, Generic
 
 from msgspec import Raw
 
-from epochfence.aggregator.frames import ChildMessages, Delivery, Registration
+from epochfence.aggregator.frames import MAX_BATCH_BYTES, ChildMessages, Delivery, Registration
 from epochfence.errors import RefusedError
 from epochfence.protocol.columns import MessageColumns, decode_columns
 from epochfence.protocol.records import Address
@@ -19,8 +19,7 @@ from epochfence.transport.handshake import Channel
 from epochfence.transport.sockets import connect_async
 
 MAX_FRAME_DELIVERY_COUNT = 128
-"""This bounds the size of a frame, in which each child may get a message of its own."""
-MAX_QUEUED_MESSAGE_BYTES = 64 << 10
+"""This bounds the delay of a frame, in which each child may get a message of its own."""
 RECALL_TIMEOUT_SECONDS = 1.0
 
 
@@ -128,7 +127,15 @@ class Uplink(Generic[MessageT]):
     def flush_messages(self) -> None:
         if self._deliveries:
             deliveries, self._deliveries = self._deliveries, []
-            self._connection.send_message(deliveries)
+            self._send_deliveries(deliveries)
+
+    def _send_deliveries(self, deliveries: list[Delivery[Any]]) -> None:
+        payload, middle = encode_payload(deliveries), len(deliveries) // 2
+        if len(payload) > MAX_BATCH_BYTES and middle:
+            self._send_deliveries(deliveries[:middle])
+            self._send_deliveries(deliveries[middle:])
+        else:
+            self._connection.send_message(Raw(payload))
 
     def close(self) -> None:
         self.flush_messages()
@@ -150,8 +157,6 @@ def queue_broadcast(links: Iterable[ChildLink[Any]], message: object) -> Iterabl
     payload = Raw(encode_payload(message))
     for uplink, ids in tunnel_ids.items():
         uplink.queue_messages(ids, [payload])
-        if len(payload) > MAX_QUEUED_MESSAGE_BYTES:
-            uplink.flush_messages()
     Connection.broadcast_messages(connections, [payload])
     return tunnel_ids
 
@@ -161,13 +166,11 @@ def broadcast_message(links: Iterable[ChildLink[Any]], message: object) -> None:
         uplink.flush_messages()
 
 
-async def recall_child(
-    address: Address, token: Token, timeout: float = RECALL_TIMEOUT_SECONDS
-) -> bool:
-    """Tell the member at `address` to connect directly. Return whether it has answered."""
+async def reach_child(address: Address, channel: Channel, token: Token, timeout: float) -> bool:
+    """Return whether a member completes a handshake. Channel.RECALL makes it connect directly."""
     try:
         async with asyncio.timeout(timeout):
-            (await connect_async(address, Channel.RECALL, token)).close()
+            (await connect_async(address, channel, token)).close()
     except (OSError, RefusedError):
         return False
     return True

@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import math
 import socket
 import time
 from collections.abc import Callable, Mapping
@@ -58,8 +57,6 @@ VOTE_SPREAD_SECONDS_PER_GROUP = 2e-4
 MAX_VOTE_SPREAD_SECONDS = 0.8
 REDIAL_SPREAD_SECONDS_PER_GROUP = 0.005
 STORAGE_RETRY_SECONDS = 1.0
-STALL_SECONDS, STALL_MEMORY_SECONDS = 0.25, 1.0
-"""A leader that has recently not run for this long has caused its own silence."""
 
 
 class RecordStore(Protocol):
@@ -137,7 +134,8 @@ class Leader:
         self._aggregator: AggregatorProcess | None = None
         self._aggregated_groups = range(0)
         self._move_task: asyncio.Task[None] | None = None
-        self._advanced_at, self._stalled_at = time.monotonic(), -math.inf
+        self.last_service_address: Address | None = None
+        """It outlasts its session, since a GIL hold may begin before the next one."""
 
     @property
     def service_address(self) -> Address | None:
@@ -174,9 +172,6 @@ class Leader:
         self._machine.advance(now := time.monotonic())
         self.ranks.advance(now)
         self._maintain_aggregator(now)
-        if now - self._advanced_at > STALL_SECONDS:
-            self._stalled_at = now
-        self._advanced_at = now
         if self._was_responsive and not self._machine.service.is_responsive:
             self._wake_dialers()
         self._was_responsive = self._machine.service.is_responsive
@@ -269,10 +264,7 @@ class Leader:
             self._aggregator.maintain_child(self.service_address, now, epoch.job.run_id)
 
     def leave_aggregator(self) -> None:
-        """Handle a recall. The service repeats it if the silence continues."""
-        now = time.monotonic()
-        if now - self._advanced_at > STALL_SECONDS or now - self._stalled_at < STALL_MEMORY_SECONDS:
-            return
+        """Handle a recall."""
         for link in list(self._sessions.values()):
             if link.is_aggregated:
                 link.connection.close()
@@ -392,6 +384,8 @@ class Leader:
             failure = f"{link.address} refuses this group: {message.reason}"
             self._machine.service.connection_failure = failure
         self._machine.handle_service_message(session, message, time.monotonic())
+        if session == self._context.session:
+            self.last_service_address = link.address
 
     def _end_link(self, link: _ServiceLink) -> None:
         link.answered.set()

@@ -22,7 +22,7 @@ from epochfence.protocol.records import Address
 from epochfence.protocol.service_messages import KeepAlive, Leave, Ping, Refusal, Stop
 
 RECONNECT_TIMEOUT_SECONDS = 1.0
-"""A live rank without a connection is lost after this time."""
+"""A live rank without a connection is lost after this silence, or a longer heartbeat timeout."""
 MAX_RESENT_REPLY_COUNT = 64
 TRIM_INTERVAL_COMMAND_COUNT = 8
 _UNCOUNTED_COMMANDS = frozenset((Ping, Refusal, UseAggregator))

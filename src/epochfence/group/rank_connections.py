@@ -9,14 +9,12 @@ import itertools
 import socket
 import time
 from collections.abc import Callable, Coroutine, Mapping, Sequence
-from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from operator import attrgetter
 from typing import Any
 
-from epochfence.aggregator.uplink import Tunnel, Uplink
-from epochfence.errors import RefusedError
+from epochfence.aggregator.uplink import RECALL_TIMEOUT_SECONDS, Tunnel, Uplink, reach_child
 from epochfence.group.context import SendToRanks
 from epochfence.group.links import RECONNECT_TIMEOUT_SECONDS
 from epochfence.group.machine import GroupMachine
@@ -31,15 +29,10 @@ from epochfence.protocol.service_messages import KeepAlive, ProcessExited, Refus
 from epochfence.transport.connection import Connection, is_process_dead
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import Channel
-from epochfence.transport.sockets import (
-    EXTENDED_USER_TIMEOUT_MS,
-    connect_async,
-    extend_user_timeout,
-)
+from epochfence.transport.sockets import EXTENDED_USER_TIMEOUT_MS, extend_user_timeout
 
 RECALL_SILENCE_SECONDS = 0.2
 """A rank behind an aggregator is recalled at the second tick after this silence."""
-RECALL_TIMEOUT_SECONDS = 1.0
 MAX_RECALL_COUNT = 256
 """At a time. More handshakes would delay the leader's other work."""
 MOVE_SECONDS, MAX_MOVE_SECONDS = 2.0, 60.0
@@ -96,6 +89,8 @@ class RankConnections:
         """By the ranks that each one serves."""
         self._direct_ranks: set[int] = set()
         """Their direct connections are open."""
+        self._closed_at: dict[int, float] = {}
+        """By rank, when its connection closed. The next one removes the entry."""
         self._moves: dict[int, tuple[float, float]] = {}
         """The time of each rank's last move, and the backoff after it."""
         self._silent_ranks: set[int] = set()
@@ -205,6 +200,7 @@ class RankConnections:
         if rank in self._joins and self._joins[rank].process_id != join.process_id:
             self._moves.pop(rank, None)
         self._connections[rank], self._joins[rank], self._receivers = connection, join, None
+        self._closed_at.pop(rank, None)
         connection.on_message = partial(self._handle_reply, rank)
         if isinstance(connection, Tunnel):
             connection.uplink.senders[connection.id] = rank
@@ -217,18 +213,31 @@ class RankConnections:
     def _handle_close(self, rank: int | None, connection: RankConnection) -> None:
         if rank is not None and self._connections.get(rank) is connection and not self._is_closed:
             self._direct_ranks.discard(rank)
-            self._start_task(self._wait_for_reconnection(rank, connection))
+            self._closed_at[rank] = time.monotonic()
+            self._start_task(self._probe_process(rank, connection))
 
-    async def _wait_for_reconnection(self, rank: int, closed: RankConnection) -> None:
-        deadline = (now := time.monotonic()) + RECONNECT_TIMEOUT_SECONDS
-        is_moving = rank in self._moves and now - self._moves[rank][0] < MOVE_SECONDS
-        if is_moving or not await is_process_dead(self._joins[rank].address):
-            await asyncio.sleep(max(0.0, deadline - time.monotonic()))
-        if self._connections.get(rank) is closed:
-            self._remove_rank(rank)
+    async def _probe_process(self, rank: int, closed: RankConnection) -> None:
+        """Remove the rank if its process dies before its next connection."""
+        if rank in self._moves and time.monotonic() - self._moves[rank][0] < MOVE_SECONDS:
+            await asyncio.sleep(RECONNECT_TIMEOUT_SECONDS)
+        while self._connections.get(rank) is closed:
+            is_dead = await is_process_dead(self._joins[rank].address)
+            if is_dead and self._connections.get(rank) is closed:
+                self._remove_rank(rank)
+            else:
+                await asyncio.sleep(RECONNECT_TIMEOUT_SECONDS)
+
+    def _remove_disconnected_ranks(self, now: float) -> None:
+        """A rank cannot reconnect while it or this leader holds the GIL, which is no silence."""
+        welcome, heard_at = self._machine.service.welcome, self._machine.ranks.activity.heard_at
+        timeout = max(RECONNECT_TIMEOUT_SECONDS, welcome.heartbeat_timeout if welcome else 0.0)
+        for rank, closed_at in list(self._closed_at.items()):
+            if now - max(closed_at, heard_at[rank]) > timeout:
+                self._remove_rank(rank)
 
     def _remove_rank(self, rank: int) -> None:
         self._connections.pop(rank).close()
+        self._closed_at.pop(rank, None)
         self._direct_ranks.discard(rank)
         self._receivers = None
         self._machine.handle_rank_lost(rank, "its connection closed", time.monotonic())
@@ -265,6 +274,8 @@ class RankConnections:
             self._connections[rank].send_message(UseAggregator(uplink.registration.address))
 
     def advance(self, now: float) -> None:
+        """Call this after the machine's `advance`."""
+        self._remove_disconnected_ranks(now)
         if not self._moves and not self._aggregators:
             return
         for rank in self._direct_ranks:
@@ -279,9 +290,7 @@ class RankConnections:
 
     async def _recall_rank(self, rank: int) -> None:
         """Tell a rank to connect directly. A paused rank stays silent, as on a direct link."""
-        with suppress(OSError, RefusedError):
-            async with asyncio.timeout(RECALL_TIMEOUT_SECONDS):
-                address = self._joins[rank].address
-                (await connect_async(address, Channel.RECALL, self._credentials)).close()
+        address = self._joins[rank].address
+        await reach_child(address, Channel.RECALL, self._credentials, RECALL_TIMEOUT_SECONDS)
         await asyncio.sleep(RECALL_SILENCE_SECONDS)
         self._recalled_ranks.discard(rank)

@@ -123,10 +123,10 @@ class MemberRuntime:
         with suppress(RuntimeError):  # The loop is closed.
             self._loop.call_soon_threadsafe(function)
 
-    def _record_heartbeat(self, receiver: Address | None) -> None:
+    def _record_heartbeat(self, receiver: Address | None, aggregator: Address | None) -> None:
         self.heartbeat_receiver = receiver or self.heartbeat_receiver
         message = KeepAlive(self._settings.group, self._settings.rank, self.client.process_id)
-        self._watchdog.record_heartbeat(message, receiver)
+        self._watchdog.record_heartbeat(message, receiver, aggregator)
 
     def _handle_loop_error(self, _: asyncio.AbstractEventLoop, context: dict[str, object]) -> None:
         error = context.get("exception")

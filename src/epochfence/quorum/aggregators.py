@@ -16,19 +16,21 @@ from epochfence.aggregator.uplink import (
     ChildLink,
     Tunnel,
     Uplink,
-    recall_child,
+    reach_child,
 )
 from epochfence.protocol.discovery import MoveSession
 from epochfence.protocol.records import Address
-from epochfence.protocol.service_messages import Hello
+from epochfence.protocol.service_messages import Hello, KeepAlive
 from epochfence.quorum.state import Group, JobState
 from epochfence.transport.credentials import Credentials
-from epochfence.transport.handshake import HANDSHAKE_TIMEOUT_SECONDS
+from epochfence.transport.handshake import HANDSHAKE_TIMEOUT_SECONDS, Channel
 
 logger = logging.getLogger(__name__)
 REVIEW_SECONDS = 0.1
 RECALL_SILENCE_SECONDS = 0.5
-"""A group is recalled at the second review after this silence, or after half of its timeout."""
+"""A group is probed at the second review after this silence, or after half of its timeout."""
+HEARTBEAT_WAIT_SECONDS = 0.2
+"""A leader that has answered a probe is recalled unless a heartbeat arrives within this time."""
 MAX_RECALL_COUNT = 256
 MAX_MOVE_COUNT = 256
 UNREACHABLE_ATTEMPT_COUNT = 5
@@ -48,7 +50,7 @@ class ServiceAggregators:
         self._addresses: dict[int, tuple[Uplink[Any], Address]] = {}
         """By group, the aggregator of its launchers, and of its leader unless that is the host."""
         self._movable: set[int] = set()
-        """These are the children of the hosts that a recall has reached."""
+        """These are the children of the hosts that a probe has reached."""
         self._tunneled: set[int] = set()
         """A group stays here after its tunnel has closed, which it may not have noticed."""
         self._backoffs = defaultdict[int, MoveBackoff](MoveBackoff)
@@ -57,6 +59,9 @@ class ServiceAggregators:
         self._moves_by_id: dict[int, Move] = {}
         self._silent: set[int] = set()
         self._recalled: set[int] = set()
+        self._probed_silences: dict[int, float] = {}
+        """By group, the time of its last heartbeat when it last answered a probe."""
+        self._reviewed_at = 0.0
         self.tasks: set[asyncio.Task[None]] = set()
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
@@ -66,8 +71,8 @@ class ServiceAggregators:
     async def _wait_seconds(self, seconds: float) -> None:
         await asyncio.sleep(seconds)
 
-    async def _recall_leader(self, address: Address, timeout: float) -> bool:
-        return await recall_child(address, self._credentials, timeout)
+    async def _reach_leader(self, address: Address, channel: Channel, timeout: float) -> bool:
+        return await reach_child(address, channel, self._credentials, timeout)
 
     @property
     def is_used(self) -> bool:
@@ -96,8 +101,8 @@ class ServiceAggregators:
     async def _admit_uplink(self, uplink: Uplink[Any], host: Hello, children: range) -> None:
         """Without recalls, the silence of an aggregator would remove its groups."""
         for attempt_count in itertools.count(1):
-            if uplink.registration is None or await self._recall_leader(
-                host.address, HANDSHAKE_TIMEOUT_SECONDS
+            if uplink.registration is None or await self._reach_leader(
+                host.address, Channel.PROBE, HANDSHAKE_TIMEOUT_SECONDS
             ):
                 break
             if attempt_count == UNREACHABLE_ATTEMPT_COUNT:
@@ -111,6 +116,15 @@ class ServiceAggregators:
         if not (hello.rank or hello.is_voter or hello.is_probe):
             self._tunneled.discard(hello.group)
 
+    def record_keep_alive(self, state: JobState, message: KeepAlive, now: float) -> None:
+        """An epoch change waits for a leader whose tunnel has closed while it holds the GIL."""
+        if message.group not in self._tunneled or message.group >= len(state.groups):
+            return
+        session = state.groups[message.group].session
+        is_current = session.hello is not None and session.hello.process_id == message.process_id
+        if is_current and now - session.heartbeat_at < state.settings.progress_timeout:
+            session.record_liveness(now)
+
     def review_sessions(self, state: JobState | None, now: float) -> None:
         """Call this every REVIEW_SECONDS, with a read of all sockets between two calls."""
         if state is None:
@@ -118,6 +132,7 @@ class ServiceAggregators:
             for uplink in list(self.uplinks):
                 uplink.close()
             return
+        self._reviewed_at = now
         self._recall_silent_groups(state, now)
         if state.history.commit_times and not state.change.causes:
             self._offer_moves(state, now)
@@ -175,10 +190,25 @@ class ServiceAggregators:
             self._recalled.add(group_id)
             self._start_task(self._recall_group(state.groups[group_id]))
 
+    async def _probe_tunnel(self, group: Group, address: Address) -> bool:
+        """Return whether the leader runs, but its heartbeats do not arrive.
+
+        A leader that has only stalled keeps its session. A paused or dead one answers no probe.
+        """
+        session, heartbeat_at = group.session, group.session.heartbeat_at
+        if self._probed_silences.get(group.id) == heartbeat_at:
+            return True
+        if not await self._reach_leader(address, Channel.PROBE, RECALL_TIMEOUT_SECONDS):
+            return False
+        self._probed_silences[group.id] = heartbeat_at
+        session.record_liveness(self._reviewed_at)  # It gets one timeout for its next session.
+        await self._wait_seconds(HEARTBEAT_WAIT_SECONDS)
+        return session.heartbeat_at == heartbeat_at
+
     async def _recall_group(self, group: Group) -> None:
-        if hello := group.session.hello:
-            await self._recall_leader(hello.address, RECALL_TIMEOUT_SECONDS)
-        await self._wait_seconds(RECALL_SILENCE_SECONDS)
+        if (hello := group.session.hello) and await self._probe_tunnel(group, hello.address):
+            await self._reach_leader(hello.address, Channel.RECALL, RECALL_TIMEOUT_SECONDS)
+        await self._wait_seconds(HEARTBEAT_WAIT_SECONDS)
         self._recalled.discard(group.id)
         if group.session.connection is None and not group.is_member:
             self._tunneled.discard(group.id)

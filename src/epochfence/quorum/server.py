@@ -30,6 +30,7 @@ from epochfence.protocol.service_messages import (
     FromService,
     GetStatus,
     Hello,
+    KeepAlive,
     RankRefused,
     Resize,
     RollBackJob,
@@ -330,6 +331,8 @@ class QuorumServer:
                 return
         elif type(message) is Hello:
             self._aggregators.record_hello(message)
+        elif type(message) is KeepAlive:
+            self._aggregators.record_keep_alive(self._machine.state, message, time.monotonic())
         if self._history and type(message) in (Drain, Resize, RollBackJob):
             self._history.write_event("received", message)
         self._machine.handle_message(connection_id, message, time.monotonic())

@@ -95,13 +95,13 @@ class MemberClient:
         executor: Executor,
         memory: RecordStore | None,
         environment: dict[str, str],
-        on_heartbeat: Callable[[Address | None], None] = lambda _: None,
+        on_heartbeat: Callable[[Address | None, Address | None], None] = lambda *_: None,
         previous_releases: Mapping[int, Release] = MappingProxyType({}),
         closed_replica_count: int = 0,
         stages: tuple[str, ...] = (),
         has_left_stage: bool = False,
     ) -> None:
-        """Rank 0 needs `memory`. `on_heartbeat` gets the receiver of this member's heartbeats."""
+        """Rank 0 needs `memory`. `on_heartbeat` gets the heartbeats' receiver and aggregator."""
         self._settings, self._executor, self._on_heartbeat = settings, executor, on_heartbeat
         self.process_id, self._closed_replica_count = secrets.randbits(62), closed_replica_count
         self._stages, self._has_left_stage = stages, has_left_stage
@@ -133,7 +133,7 @@ class MemberClient:
         self._stored_group = find_stored_sibling(settings.data_directory)
         self._is_released = False
         self._run_check_at = 0.0
-        self._reported_receiver: Address | None = None
+        self._reported_receiver: tuple[Address | None, Address | None] = (None, None)
         # Of a rank above 0.
         self._link: Connection[ranks.RankCommand] | None = None
         self._leader_link = LeaderLink()
@@ -311,14 +311,19 @@ class MemberClient:
         else:
             self._executor.accept_socket(client, channel)
 
-    def _get_receiver(self) -> Address | None:
+    def _get_receiver(self) -> tuple[Address | None, Address | None]:
+        """Return the receiver of this member's heartbeats, and the aggregator that forwards them.
+
+        A receiver outlasts its connection, since a GIL hold may begin before the next one.
+        """
         if self._leader:
-            return self._leader.service_address
-        return self._link_address if self._link else None
+            return self._leader.last_service_address, None
+        leader = self._redirect.leader if self._redirect else None
+        return leader, self._link_address if self._link and self._link_address != leader else None
 
     def _report_receiver(self) -> None:
         self._reported_receiver = self._get_receiver()
-        self._on_heartbeat(self._reported_receiver)
+        self._on_heartbeat(*self._reported_receiver)
 
     def _send_heartbeat(self) -> None:
         # A timer callback costs half as much as a task that sleeps.

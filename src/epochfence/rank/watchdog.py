@@ -11,7 +11,7 @@ import socket
 import subprocess
 import sys
 import threading
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
@@ -26,6 +26,8 @@ from epochfence.transport.handshake import Channel, prepare_handshakes
 from epochfence.transport.sockets import connect_blocking, register_socket
 
 SILENCE_SECONDS = 0.2
+AGGREGATOR_TIMEOUT_SECONDS = 0.2
+"""An aggregator that has not answered within this time is bypassed until the next heartbeat."""
 MAX_DATAGRAM_BYTES = 1 << 16
 START_TIMEOUT_SECONDS = 30.0
 READY_MESSAGE = b"ready"
@@ -35,6 +37,8 @@ class Watch(Record, frozen=True):
     receiver: Address | None
     token: str
     message: KeepAlive
+    aggregator: Address | None = None
+    """It forwards messages to `receiver`, and echoes each KeepAlive."""
 
 
 class Watchdog:
@@ -68,9 +72,12 @@ class Watchdog:
             self._socket.recv(len(READY_MESSAGE))
         self._socket.setblocking(False)
 
-    def record_heartbeat(self, message: KeepAlive, receiver: Address | None) -> None:
+    def record_heartbeat(
+        self, message: KeepAlive, receiver: Address | None, aggregator: Address | None = None
+    ) -> None:
+        watch = Watch(receiver, self._token, message, aggregator)
         with suppress(OSError):
-            self._socket.send(msgspec.msgpack.encode(Watch(receiver, self._token, message)))
+            self._socket.send(msgspec.msgpack.encode(watch))
 
     def close(self) -> None:
         self._socket.close()
@@ -87,36 +94,65 @@ def _is_running(pid: int) -> bool:
         return False
 
 
-def _connect_receiver(watch: Watch, receiver: Address) -> socket.socket:
-    channel = Channel.GROUP if watch.message.rank else Channel.SERVICE
-    return connect_blocking(receiver, channel, watch.token)
+class WatchdogLink:
+    """The watchdog's connection during one silence of its member."""
+
+    def __init__(self, watch: Watch) -> None:
+        self._watch, self._aggregator = watch, watch.aggregator
+        self._connection: socket.socket | None = None
+
+    def _connect_receiver(self, receiver: Address) -> socket.socket:
+        token = self._watch.token
+        channel = Channel.GROUP if self._watch.message.rank else Channel.SERVICE
+        if self._aggregator:
+            return connect_blocking(self._aggregator, channel, token, AGGREGATOR_TIMEOUT_SECONDS)
+        return connect_blocking(receiver, channel, token)
+
+    def send_message(self, message: KeepAlive | ProcessExited) -> None:
+        """Send `message` through the aggregator, or directly if that fails. It may be lost."""
+        if self._watch.receiver is None:
+            return
+        with suppress(OSError, RefusedError):
+            self._connection = self._connection or self._connect_receiver(self._watch.receiver)
+            send_frame(self._connection, message)
+            is_echoed = self._aggregator and type(message) is KeepAlive
+            if not is_echoed or self._connection.recv(MAX_DATAGRAM_BYTES):
+                return
+        self.close()
+        if self._aggregator:
+            self._aggregator = None
+            self.send_message(message)
+
+    def close(self) -> None:
+        if self._connection:
+            self._connection.close()
+        self._connection = None
 
 
 def _watch_member(pid: int, exit_lock: ExitLock) -> None:
     member = socket.socket(fileno=sys.stdin.fileno())
     member.settimeout(SILENCE_SECONDS)
     watch: Watch | None = None
-    connection: socket.socket | None = None
+    link: WatchdogLink | None = None
 
     def report_exit() -> None:
-        if exit_lock.wait_for_holder() and (last := watch) and last.receiver:
+        if exit_lock.wait_for_holder() and (last := watch):
             exited = ProcessExited(last.message.group, last.message.rank, last.message.process_id)
             # After a failure, the member's closed sockets report the death.
-            with suppress(OSError, RefusedError), _connect_receiver(last, last.receiver) as link:
-                send_frame(link, exited)
+            with closing(WatchdogLink(last)) as last_link:
+                last_link.send_message(exited)
 
     "".encode("idna")  # Otherwise the first connection would wait for the codec's import.
     member.send(READY_MESSAGE)
-    while os.getppid() == pid:
+    while True:
         try:
             data = member.recv(MAX_DATAGRAM_BYTES)
         except TimeoutError:
-            if watch and watch.receiver and _is_running(pid):
-                try:
-                    connection = connection or _connect_receiver(watch, watch.receiver)
-                    send_frame(connection, watch.message)
-                except (OSError, RefusedError):
-                    connection = None
+            if os.getppid() != pid:  # Only now, since a dead member's last Watch must be read.
+                return
+            if watch and _is_running(pid):
+                link = link or WatchdogLink(watch)
+                link.send_message(watch.message)
             continue
         if not data:
             return
@@ -125,9 +161,9 @@ def _watch_member(pid: int, exit_lock: ExitLock) -> None:
             # It is no daemon, since the member's death also ends this loop.
             threading.Thread(target=report_exit).start()
             prepare_handshakes(watch.token)
-        if connection is not None:
-            connection.close()
-            connection = None
+        if link is not None:
+            link.close()
+            link = None
 
 
 if __name__ == "__main__":

@@ -9,6 +9,7 @@ from epochfence.protocol.records import MAX_GROUP_COUNT
 from epochfence.protocol.service_messages import (
     CommandResult,
     Hello,
+    Propose,
     Refusal,
     Report,
     Welcome,
@@ -255,13 +256,17 @@ def handle_report(state: JobState, group: Group, report: Report) -> None:
 
 
 def _has_missed_epoch_start(state: JobState, group: Group, report: Report) -> bool:
-    """Return whether a member lost its session after it synced the epoch's proposal."""
+    """Return whether a member lost its session before the epoch's first directive arrived."""
     epoch = state.epoch
-    if not (group.is_member and epoch and epoch in report.membership.proposals):
+    if not (group.is_member and epoch):
         return False
+    # A member cannot skip an epoch, whose start may have rolled its applied update back.
+    last_numbers = [record.number for record, _ in state.history.recent_epochs][-2:]
+    may_continue = epoch in report.membership.proposals or report.epoch_number in last_numbers
     head = epoch.base_commit or epoch.adopted
     is_at_head = head is not None and report.learner_checksums == head.value.checksums
-    return epoch.term == state.term and (report.attempt is not None or is_at_head)
+    is_stepping = report.attempt is not None and may_continue
+    return epoch.term == state.term and (is_stepping or is_at_head)
 
 
 def _is_directive_undeliverable(state: JobState, group: Group, report: Report) -> bool:
@@ -313,6 +318,8 @@ def synchronize_group(state: JobState, group: Group) -> None:
     if not is_in_epoch and _has_missed_epoch_start(state, group, report):
         assert state.epoch is not None
         state.recovery.record_admission(group.id, state.epoch)
+        if state.epoch not in report.membership.proposals:  # A quorum has synced it meanwhile.
+            state.send_message([group], Propose(state.epoch))
         peers = [state.groups[index] for index in state.epoch.groups]
         state.send_message([group], create_first_directive(state, peers, peers))
         return

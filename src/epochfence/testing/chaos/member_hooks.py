@@ -152,9 +152,10 @@ class MemberHooks:
         record_heartbeat = Watchdog.record_heartbeat
 
         def route_heartbeat(
-            watchdog: Watchdog, message: KeepAlive, receiver: Address | None
+            watchdog: Watchdog, message: KeepAlive, *addresses: Address | None
         ) -> None:
-            record_heartbeat(watchdog, message, receiver and sockets.get_route(receiver))
+            routes = (address and sockets.get_route(address) for address in addresses)
+            record_heartbeat(watchdog, message, *routes)
 
         replace_attribute("epochfence.rank.watchdog.Watchdog.record_heartbeat", route_heartbeat)
 

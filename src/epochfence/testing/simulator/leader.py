@@ -1,14 +1,12 @@
 """The simulated shell of a group leader."""
 
 import itertools
-import math
 from collections import deque
 from functools import partial
 from typing import TYPE_CHECKING
 
 from epochfence.aggregator.process import RESTART_SECONDS
 from epochfence.group.context import CloseSession, Persist, SendToRanks, SendToService
-from epochfence.group.leader import STALL_MEMORY_SECONDS, STALL_SECONDS
 from epochfence.group.links import RECONNECT_TIMEOUT_SECONDS
 from epochfence.group.machine import GroupMachine
 from epochfence.group.session import LeaderIdentity
@@ -59,8 +57,7 @@ class LeaderShell:
             self.aggregator = SimulatedAggregator(member, self._ranks, self._handle_replies)
         self._writes: deque[HardState | ProgressRecord] = deque()
         self.service_aggregator: ServiceAggregatorProcess | None = None
-        self._restart_at = self._advanced_at = self._world.now
-        self._stalled_at = -math.inf
+        self._restart_at = self._world.now
 
     def advance(self) -> None:
         machine, now = self.machine, self._world.now
@@ -75,9 +72,6 @@ class LeaderShell:
             )
             if not (is_served or machine.is_released) and now >= self._next_dial_at[index]:
                 self._dial_service(index)
-        if now - self._advanced_at > STALL_SECONDS:
-            self._stalled_at = now
-        self._advanced_at = now
         if self._job.has_service_aggregators and current and self._member.group % FAN_OUT == 0:
             self._maintain_aggregator(current[1])
         self._execute_effects()
@@ -91,9 +85,6 @@ class LeaderShell:
             self.service_aggregator = ServiceAggregatorProcess(self._job, self._member, children)
 
     def leave_aggregator(self) -> None:
-        now = self._world.now
-        if now - self._advanced_at > STALL_SECONDS or now - self._stalled_at < STALL_MEMORY_SECONDS:
-            return
         for link, _ in self._sessions.values():
             if link.is_aggregated:
                 link.close()

@@ -20,11 +20,14 @@ from epochfence.protocol.records import Address
 from epochfence.quorum.aggregators import ServiceAggregators
 from epochfence.testing.simulator.world import Endpoint, Process, connect_processes
 from epochfence.transport.credentials import Credentials
+from epochfence.transport.handshake import Channel
 
 if TYPE_CHECKING:
     from epochfence.testing.simulator.job import Job
 
 FAN_OUT = 4
+ACCEPT_POLL_SECONDS = 0.02
+"""A connection to a paused process waits in its accept queue."""
 
 
 class ServiceAggregatorProcess(Process):
@@ -110,6 +113,9 @@ class SimulatedUplink(Uplink[Any]):
         self._connection = endpoint
         endpoint.on_message, endpoint.on_close = self._dispatch_messages, self._handle_close
 
+    def _send_deliveries(self, deliveries: list[Delivery[Any]]) -> None:
+        self._connection.send_message(deliveries)
+
 
 @coroutine
 def _suspend_task(seconds: float) -> Generator[float, None, None]:
@@ -141,13 +147,18 @@ class SimulatedServiceAggregators(ServiceAggregators):
     async def _wait_seconds(self, seconds: float) -> None:
         await _suspend_task(seconds)
 
-    async def _recall_leader(self, address: Address, timeout: float) -> bool:
+    async def _reach_leader(self, address: Address, channel: Channel, timeout: float) -> bool:
         world, member = self._job.world, self._job.members_by_address[address]
+        deadline = world.now + timeout
         await _suspend_task(world.draw_delay())
+        while member.is_alive and member.is_paused and world.now < deadline:
+            await _suspend_task(ACCEPT_POLL_SECONDS)
         if not (member.leader and member.is_running and world.can_exchange(self._service, member)):
-            await _suspend_task(timeout if member.is_alive or member.is_machine_off else 0.0)
+            is_silent = member.is_alive or member.is_machine_off
+            await _suspend_task(max(0.0, deadline - world.now) if is_silent else 0.0)
             return False
-        member.leader.leave_aggregator()
+        if channel == Channel.RECALL:
+            member.leader.leave_aggregator()
         return True
 
 
