@@ -649,6 +649,9 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A write of the loop was undone with only a warning](single-write-undone.md)
 - [An admitted rank installed an older snapshot](admitted-rank-installed-an-older-snapshot.md)
 - [An aggregator admitted a member of another run](aggregator-admitted-other-run.md)
+- [An aggregator's fault removed the groups behind it](aggregator-fault-removed-children.md)
+- [An early or crashing range of bad batches stalled the job](bad-range-stalled-the-job.md)
+- [Late heartbeats were reported as a stall](late-heartbeats-reported-as-stall.md)
 - [An epoch of one group saved a flipped bit](single-group-saves-flipped-bit.md)
 - [An error on one connection ended the service or its acceptor](connection-errors-end-listeners.md)
 - [An update that only an unreachable group held was adopted in every epoch](unreachable-update-readopted.md)

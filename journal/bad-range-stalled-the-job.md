@@ -1,0 +1,49 @@
+# An early or crashing range of bad batches stalled the job
+
+**Found by.** Model testers, on 0.6.0.
+
+## A range that crashes many groups
+
+**Symptom.** 64 adjacent batches raised an exception in a job of 32 groups. It saved no step in 200 s, and quarantined nothing.
+
+**Cause.** More than 8 exits in one epoch change were discarded as a preemption, so the next epoch got the same batches.
+
+| Option | Outcome |
+|---|---|
+| Count the second mass exit on the same batches. | Not built. Retries would be mass exits too, so preemptions could quarantine good batches. |
+| Make the batches of every mass exit suspects. | Not built. Each preemption would reorder the batches, and planning costs suspects times groups. |
+| A repeated mass exit makes suspects without an attempt, and a step retries at most 8 batches that have crashed. | Chosen. A mass exit still never counts toward a quarantine. |
+
+A step in which a process has exited now also defers the other batches that have crashed. Before, it tried them all, with a restart each.
+
+**Cost.** A range of N crashing batches needs 3N/8 steps with an epoch change each. Repeated preemptions within one step look like such a range, so that step takes distant batches. The passed ones follow it.
+
+**A wrong assumption.** Ten simulated preemptions of 12 groups, two steps apart, quarantined two good batches before this change. Five restarted leaders had connected before the service probed their predecessors, so only seven exits
+were seen. The limit of 8 now counts all groups that the change has lost. A job of up to 8 groups still cannot tell three such preemptions from a bad batch, if each hits the step of that batch's retry.
+
+## An early range
+
+**Symptom.** Batches 30 to 329 gave NaN. The job stalled in step 30 with 8 quarantined batches.
+
+**Cause.** The quarantine holds a fifth of the batches issued so far.
+
+| Option | Outcome |
+|---|---|
+| A fifth of the planned batches. | Not built. A job in which every second batch fails would drop thousands before its stall. |
+| Every range counts as one failure. | Not built. A job could drop nine batches of every ten without a stall. |
+| The longest range counts as one failure. | Chosen. A consumed batch ends a range, so untried batches inside it do not. |
+
+## Simulated results
+
+Each is one run with computations of 0.3 s and immediate restarts. Exactly the bad batches were quarantined.
+
+| Groups | Bad batches | Time to the last quarantine | Longest step |
+|---|---|---|---|
+| 3 | 300 with NaN, from 30 | 387 s | 19 s |
+| 3 | 300 that crash, from 30 | 527 s | 5 s |
+| 16 | 600 that crash | 273 s | 4 s |
+| 32 | 64 that crash | 33 s | 3 s |
+
+**Open.** A step passes over at most 4,096 batches, since pending batches are listed one by one. The distance doubles with each crash of all groups, and a launcher gives up after six in one step.
+
+**Tests.** `tests/scenarios/test_bad_ranges.py`, and the expected failure in `test_known_bad_ranges.py`.
