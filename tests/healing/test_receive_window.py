@@ -3,7 +3,7 @@
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
-from epochfence.healing.receive_window import ReceiveWindow
+from epochfence.healing.receive_window import BACKGROUND_INITIAL_BYTES, ReceiveWindow
 from epochfence.transport.sockets import TCP_WINDOW_CLAMP
 
 WINDOW_BYTES = 200_000
@@ -46,3 +46,15 @@ def test_clamp_is_restored_several_times_per_window():
         # No further packet arrives, so the kernel has kept the last value.
         assert receiver.getsockopt(socket.IPPROTO_TCP, TCP_WINDOW_CLAMP) == WINDOW_BYTES
     assert received == payload
+
+
+def test_background_window_is_clamped_before_a_rate_is_known():
+    """A member's heartbeats would wait for all chunks of the first requests."""
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        RecordingSocket() as receiver,
+    ):
+        receiver.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
+        receiver.connect(listener.getsockname())
+        ReceiveWindow(is_background=True).add_connection(receiver)
+        assert receiver.clamp_since_read == BACKGROUND_INITIAL_BYTES // 4

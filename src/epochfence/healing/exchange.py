@@ -42,8 +42,8 @@ RECEIVING_TIMEOUT_MS = 300
 
 
 class ConnectionPool:
-    def __init__(self, token: Token) -> None:
-        self.window = ReceiveWindow()
+    def __init__(self, token: Token, window: ReceiveWindow) -> None:
+        self.window = window
         self.local_host = ""
         """This machine's address in the latest connection."""
         self._token = token

@@ -14,6 +14,7 @@ from epochfence.healing.download import Download, DownloadCancelledError, Transf
 from epochfence.healing.exchange import ConnectionPool
 from epochfence.healing.pacing import MIN_BATCH_BYTES, LinkEstimate, RateLimiter
 from epochfence.healing.provisional import count_dense_bytes, create_provisional_manifest
+from epochfence.healing.receive_window import ReceiveWindow
 from epochfence.healing.runner import ExchangeRunner
 from epochfence.healing.sources import SourceIndex
 from epochfence.objectstore.chunks import UploadedShard, transfer_chunks
@@ -84,8 +85,14 @@ class Fetcher:
     """Thread-safe. Fetches follow changes of `transfer`, and pause while it is None."""
 
     def __init__(
-        self, token: Token, stores: Sequence[StripeSource] = (), rate_limit: float | None = None
+        self,
+        token: Token,
+        stores: Sequence[StripeSource] = (),
+        rate_limit: float | None = None,
+        *,
+        is_background: bool = False,
     ) -> None:
+        """`is_background`: a member fetches beside its steps, which its queues must not delay."""
         self.transfer: Transfer | None = None
         self.client_id = secrets.randbits(63)
         self.sources = SourceIndex()
@@ -98,8 +105,8 @@ class Fetcher:
         self._stores = stores
         self._rate_limit = rate_limit
         self._lock = threading.Lock()
-        self._connections = ConnectionPool(token)
-        self.window = self._connections.window
+        self.window = ReceiveWindow(is_background=is_background)
+        self._connections = ConnectionPool(token, self.window)
         self.runner = ExchangeRunner(self._connections, self.sources)
         # A chunk is relayed only once its request has ended, and the link may be slow.
         self._state_link, self._update_link = LinkEstimate(MIN_BATCH_BYTES), LinkEstimate()

@@ -16,6 +16,10 @@ from epochfence.transport.tcp_progress import read_tcp_progress
 
 QUEUE_SECONDS = 0.4
 """The time that chunks may spend in queues, those that the sources' all-reduce fills included."""
+BACKGROUND_QUEUE_SECONDS, BACKGROUND_INITIAL_BYTES = 0.15, 128 << 10
+"""A member is removed after a silence that a learner survives, and its all-reduce queues too."""
+BACKGROUND_MIN_SHARE_COUNT = 4
+"""An advertised window cannot be withdrawn, so idle connections get no more than busy ones."""
 SAMPLE_SECONDS = 0.25
 RATE_SAMPLE_COUNT = 3
 """A rate covers this many samples, since a retransmission releases many bytes at once."""
@@ -29,7 +33,10 @@ MIN_READ_BYTES = 16 << 10
 class ReceiveWindow:
     """Divides one window among the chunk requests of a rank. Thread-safe."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, is_background: bool = False) -> None:
+        """With `is_background`, the window is also bounded before a rate has been measured."""
+        self._queue_seconds = BACKGROUND_QUEUE_SECONDS if is_background else QUEUE_SECONDS
+        self._min_share_count = BACKGROUND_MIN_SHARE_COUNT if is_background else 1
         self._lock = threading.Lock()
         self._received_bytes: dict[socket.socket, int] = {}
         self._total_bytes = 0
@@ -37,7 +44,7 @@ class ReceiveWindow:
         self._rates: deque[float] = deque(maxlen=PEAK_RATE_COUNT)
         self._min_round_trip_seconds = math.inf
         self._stream_count = 0
-        self._window_bytes = math.inf
+        self._window_bytes = BACKGROUND_INITIAL_BYTES if is_background else math.inf
         self._min_stream_bytes = 0
 
     @property
@@ -52,6 +59,7 @@ class ReceiveWindow:
     def add_connection(self, connection: socket.socket) -> None:
         with self._lock:
             self._received_bytes[connection] = 0
+            self._read_connection(connection)
             self._clamp_window(connection)
 
     def close_connection(self, connection: socket.socket) -> None:
@@ -85,31 +93,31 @@ class ReceiveWindow:
                 return
             if elapsed_seconds > RATE_SAMPLE_COUNT * SAMPLE_SECONDS:
                 self._samples.clear()  # A time without requests says nothing about the link.
-            self._read_connections()
+            for connection in self._received_bytes:
+                self._read_connection(connection)
             self._samples.append((now, self._total_bytes))
             start_time, start_bytes = self._samples[0]
             if len(self._samples) > RATE_SAMPLE_COUNT and self._total_bytes > start_bytes:
                 self._rates.append((self._total_bytes - start_bytes) / (now - start_time))
-                seconds = 2 * self._min_round_trip_seconds + QUEUE_SECONDS
+                seconds = 2 * self._min_round_trip_seconds + self._queue_seconds
                 self._window_bytes = max(self._rates) * seconds
             for connection in self._received_bytes:
                 self._clamp_window(connection)
 
-    def _read_connections(self) -> None:
-        for connection, previous_bytes in self._received_bytes.items():
-            if (progress := read_tcp_progress(connection)) is None:
-                continue
-            self._received_bytes[connection] = progress.received_bytes
-            self._total_bytes += progress.received_bytes - previous_bytes
-            self._min_round_trip_seconds = min(
-                self._min_round_trip_seconds, progress.min_round_trip_us / 1e6
-            )
-            self._min_stream_bytes = max(
-                self._min_stream_bytes, MIN_STREAM_SEGMENT_COUNT * progress.max_segment_bytes
-            )
+    def _read_connection(self, connection: socket.socket) -> None:
+        if (progress := read_tcp_progress(connection)) is None:
+            return
+        self._total_bytes += progress.received_bytes - self._received_bytes[connection]
+        self._received_bytes[connection] = progress.received_bytes
+        self._min_round_trip_seconds = min(
+            self._min_round_trip_seconds, progress.min_round_trip_us / 1e6
+        )
+        self._min_stream_bytes = max(
+            self._min_stream_bytes, MIN_STREAM_SEGMENT_COUNT * progress.max_segment_bytes
+        )
 
     def _get_stream_bytes(self) -> int:
-        share_bytes = self._window_bytes / max(1, self._stream_count)
+        share_bytes = self._window_bytes / max(self._min_share_count, self._stream_count)
         return int(min(MAX_STREAM_WINDOW_BYTES, max(self._min_stream_bytes, share_bytes)))
 
     def _clamp_window(self, connection: socket.socket) -> None:

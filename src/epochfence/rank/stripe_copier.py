@@ -105,7 +105,7 @@ class StripeCopier:
         self._requested = (command.snapshot, command.stripe)
         with self._lock:
             if self._running is None:
-                fetcher = Fetcher(self._token, [self._store], self._rate_limit)
+                fetcher = Fetcher(self._token, [self._store], self._rate_limit, is_background=True)
                 self._running = _RunningCopy(command, fetcher)
                 arguments = (self._running, self._thread)
                 self._thread = threading.Thread(
