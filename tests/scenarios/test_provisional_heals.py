@@ -52,6 +52,13 @@ def test_copy_of_40_seconds_overlaps_the_wait(fault, group_size):
     runner.run_script(f"save-steps A 0,1,2,3{',4' * (fault == 'start 4')}")
 
 
+def test_absent_group_gets_no_grace_period_after_the_wait():
+    runner = start_job()
+    runner.run_script(f"power-off A,{ALL_GROUPS}")
+    start_wait(runner, copy_seconds=1)
+    runner.run_script("sleep 22\nexpect A groups=0,1,2,3 counters.commits>1")
+
+
 def test_wait_changes_no_disk_and_logs_only_transfers():
     runner = start_job("checkpoint_interval=2 retained_checkpoints=4 retention_interval=0.1")
     runner.run_script(f"save-steps A {ALL_GROUPS} 10\npower-off A,{ALL_GROUPS}")

@@ -372,6 +372,8 @@ def _delay_cold_start(state: JobState, disks: JobHead, reporters: set[int]) -> b
         return False
     deadline = recovery.cold_start_deadline or state.now + COLD_START_SECONDS
     if state.has_reached(deadline):
+        if deadline >= state.started_at + COLD_START_SECONDS:  # It may be an earlier term's.
+            recovery.record_timed_out_groups(absent)
         return False
     reason = (
         "all reporting groups have restarted, and may have the directories of an earlier run; "

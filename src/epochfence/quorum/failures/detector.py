@@ -18,7 +18,8 @@ def start_grace_period(state: JobState, *, is_takeover: bool = False) -> None:
     """Reset all failure timers, after a start of the service."""
     grace_seconds = TAKEOVER_GRACE_SECONDS if is_takeover else GRACE_SECONDS
     for group in state.groups:
-        group.session.record_liveness(state.now + grace_seconds)
+        if group.has_reported or group.id not in state.recovery.timed_out_groups:
+            group.session.record_liveness(state.now + grace_seconds)
         group.reset_blocking_timer()
         group.heal.renew_lease(state.now)
     state.suspicion.record_unreachable_links((), state.now)

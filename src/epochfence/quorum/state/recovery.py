@@ -70,6 +70,8 @@ class Recovery:
         """Until when a proof of restarted groups alone waits for the absent groups."""
         self.delayed_head: JobHead | None = None
         """The head in the reports, while the recovery has its proof and waits only for that."""
+        self.timed_out_groups: set[int] = set()
+        """This term has waited for them until that deadline, so they get no grace period."""
         self.reviewed_claims: tuple[int, int, tuple[Claim, ...]] | None = None
         """An epoch, a saved step, and the claims that the current reports do not refute in them."""
 
@@ -163,6 +165,9 @@ class Recovery:
 
     def delay_until(self, deadline: float, reason: str, head: JobHead) -> None:
         self.cold_start_deadline, self.reason, self.delayed_head = deadline, reason, head
+
+    def record_timed_out_groups(self, groups: set[int]) -> None:
+        self.timed_out_groups = groups
 
     def waive_proof(self) -> None:
         self.phase = _FORCE_TRANSITIONS.get(self.phase, self.phase)
