@@ -7,7 +7,7 @@ from frameworks.script_job import ScriptJob
 from frameworks.test_lightning_scripts import Module
 from torch.utils.data import BatchSampler, DataLoader, DistributedSampler, SequentialSampler
 
-from epochfence import ConfigurationError
+from epochfence import ConfigurationError, RefusedError
 from epochfence.lightning import EpochfenceStrategy
 from epochfence.lightning.datamodule_state import DataModuleState
 
@@ -190,3 +190,64 @@ def test_datamodule_state_may_follow_the_counters_and_generators(tmp_path, extra
     for epoch_count in (1, 2):
         expected = 4 * sum(range(4 * epoch_count))
         assert job.run_groups(max_epochs=epoch_count, extra_state=extra_state) == [expected]
+
+
+def train_on_split(script, max_epochs, first_sample):
+    class SplitData(lightning.LightningDataModule):
+        split = SAMPLES[first_sample : first_sample + 8]
+
+        def train_dataloader(self):
+            return DataLoader(self.split, 4)
+
+        def state_dict(self):
+            return {"split": self.split}
+
+        def load_state_dict(self, state):
+            self.split = state["split"]
+
+    trainer = create_trainer(script, max_epochs=max_epochs)
+    try:
+        trainer.fit(Module(), datamodule=SplitData())
+    except RefusedError as error:
+        return str(error)
+    return trainer.global_step
+
+
+def test_loader_from_another_datamodule_state_is_refused(tmp_path):
+    job = ScriptJob(tmp_path, train_on_split)
+    assert job.run_groups(max_epochs=1, first_sample=0) == [2]
+    assert "initial_datamodule_state" in str(job.run_groups(max_epochs=2, first_sample=8))
+    assert job.run_groups(max_epochs=2, first_sample=0) == [4]
+
+
+def read_saved_level(script, base_class):
+    class Curriculum(base_class):
+        level = 1
+
+        def state_dict(self):
+            return {"level": self.level}
+
+        def load_state_dict(self, state):
+            self.level = state["level"]
+
+    class CurriculumModule(Module):
+        def training_step(self, batch, _):
+            return -self.weight * self.curriculum.level
+
+        def on_train_epoch_end(self):
+            curriculum.level += 1
+
+    module, loader = CurriculumModule(), DataLoader(SAMPLES, 4)
+    module.curriculum = curriculum = Curriculum()
+    if base_class is lightning.Callback:
+        create_trainer(script, max_epochs=3, callbacks=[curriculum]).fit(module, loader)
+    else:
+        curriculum.train_dataloader = lambda: loader
+        create_trainer(script, max_epochs=3).fit(module, datamodule=curriculum)
+    return module.weight.item()
+
+
+@pytest.mark.parametrize("base_class", [lightning.LightningDataModule, lightning.Callback])
+def test_module_may_read_saved_state_through_an_attribute(tmp_path, base_class):
+    job = ScriptJob(tmp_path, read_saved_level)
+    assert job.run_groups(base_class=base_class) == [4 * (1 + 2 + 3)]

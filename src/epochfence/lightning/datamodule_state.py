@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from typing import Any
 
+import xxhash
 from lightning.pytorch import LightningDataModule
 from lightning.pytorch.utilities.model_helpers import is_overridden
 
@@ -42,6 +43,9 @@ class DataModuleState:
             "JSON, and derive the rest in setup(); if training needs none of it after a resume, "
             "pass stateless_datamodule=True to EpochfenceStrategy",
         )
+
+    def compute_digest(self) -> str:
+        return xxhash.xxh3_64_hexdigest(format_value(self.state_dict()).encode())
 
     @contextmanager
     def _hide_job_position(self) -> Iterator[None]:
