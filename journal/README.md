@@ -170,6 +170,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### Frameworks
 
+- [A loader did not follow its DataModule's saved state](lightning-loader-missed-datamodule-state.md)
 - [A DataModule loaded a stale state in every step](lightning-datamodule-loaded-stale-state.md)
 - [A held iterator refused the continuation of an Accelerate job](held-iterator-refused-continuation.md)
 - [A moved Accelerate job overwrote its best model](moved-accelerate-job-missed-its-marker.md)
