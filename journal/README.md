@@ -130,6 +130,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A model that was saved before a `break` was one step old](break-saved-previous-model.md)
 - [A restart before a statistic's first read was refused](statistic-refused-before-its-first-read.md)
 - [Trials after stale reads](stale-read-trials.md)
+- [The corpus of module attributes, on real jobs](corpus-of-module-attributes.md)
 - [A hook or an optimizer saved steps that no replay could repeat](unreplayable-updates.md)
 - [The probe of updates missed samplers, tensors' attributes, shared values and outside modules](probe-missed-variables.md)
 - [A resume lost a parameter's gradient hook or attribute](parameter-hooks-lost.md)

@@ -9,7 +9,7 @@
 **Fix.** The job's record has the status `accumulated` for an attribute that steps only add to. A new process builds up such a value itself, so a trial of its first read decides, as it does without a restart.
 A `break` before that trial is refused, since it would save an untested step. Accepting every value of a warm-up was rejected: a lazily created mask of ones passes its trial, although the job has pruned it.
 
-**Scalars.** The [corpus](stale-read-trials.md) showed two more refusals: a stop in the step that first assigns a diagnostic, and one in the step that first changes a scale which each step derives.
+**Scalars.** The [corpus](corpus-of-module-attributes.md) showed two more refusals: a stop in the step that first assigns a diagnostic, and one in the step that first changes a scale which each step derives.
 A best score that is logged later had the same problem for many steps. The record now has the value of a scalar until a read of it has passed a trial. A process with an equal value has missed nothing, and any other runs its trial with the job's value.
 The first draft kept the value for one step only, which still refused the best score. Values that do not fit are omitted, and a scalar beside a missed tensor is not tried, since it may be that tensor's key.
 
