@@ -97,11 +97,11 @@ class Cluster:
         asyncio.run_coroutine_threadsafe(accept_clients(listener, TOKEN, pass_socket), self._loop)
 
     def set_epoch(
-        self, epoch: int, groups: Iterable[int] | None = None, inherited=None, sites=()
+        self, epoch: int, groups: Iterable[int] | None = None, inherited=None, sites=(), **keywords
     ) -> None:
         peers = {group: self.addresses[group] for group in groups or self.addresses}
         for group in peers.keys() & self.members.keys():
-            self.members[group].set_epoch(JOB_ID, epoch, peers, inherited, sites=sites)
+            self.members[group].set_epoch(JOB_ID, epoch, peers, inherited, sites=sites, **keywords)
 
     def start_round(
         self,

@@ -7,13 +7,14 @@ from collections.abc import Iterable, Iterator, Sequence, Set
 from concurrent.futures import Future
 from contextlib import ExitStack
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
 from epochfence.collective.frames import BEFORE_FIRST_STEP, Kind, OperationKey, hash_text
 from epochfence.collective.lane import Lane
 from epochfence.collective.lane_pool import LanePool
-from epochfence.collective.plans import split_range
+from epochfence.collective.plans import GroupSet, split_range
 from epochfence.collective.reduction import (
     Block,
     CollectiveError,
@@ -23,6 +24,7 @@ from epochfence.collective.reduction import (
     Segment,
 )
 from epochfence.collective.send_meter import SendMeter
+from epochfence.collective.slow_links import MIN_GROUP_COUNT, REPORT_ENCODING, LinkReport, SlowLinks
 from epochfence.collective.topology import Plan, Topology, Tuning, count_variants, get_plan
 from epochfence.protocol.failure_domains import Sites
 from epochfence.protocol.records import Address, InheritedSlices
@@ -53,6 +55,15 @@ def _iter_block_ranges(
         start = stop
 
 
+class _ReportExchange(NamedTuple):
+    """The part of an operation that gives every member the link reports of all groups."""
+
+    output: Array
+    """By the index of the group in the epoch, its report divided by the operation's divisor."""
+    byte_count: int
+    level_count: int
+
+
 class Collective:
     """Averages arrays over the groups of an epoch. No method waits for the network.
 
@@ -65,10 +76,14 @@ class Collective:
         self._tuning = tuning or Tuning()
         self._lanes = LanePool(group, token, self._tuning.is_paced)
         self._job_id: str | None = None
+        self._peers: dict[int, Address] = {}
         self._groups: tuple[int, ...] = ()
         self._inherited: InheritedSlices | None = None
         self._sites: Sites = ()
         self._send_meter = SendMeter()
+        self._slow_links = SlowLinks(group)
+        self._report_exchange: _ReportExchange | None = None
+        """Of the last operation, until its result is recorded."""
         self._segments: list[Segment] = []
         """Those of an operation that waits for its outputs."""
         self._block_plans: list[tuple[Plan, int, int]] = []
@@ -114,25 +129,34 @@ class Collective:
         inherited: InheritedSlices | None = None,
         *,
         sites: Sites = (),
+        saved_step: int | None = None,
     ) -> None:
         """Abort the running operation and connect to `peers`, which includes this group.
 
         `sites` divides the peers into sets that each send the others only their sum. They replace
-        `inherited`, since the site of an absent group is unknown.
+        `inherited`, since the site of an absent group is unknown. With `saved_step`, an epoch that
+        only removes groups keeps the slow groups that the step after it had.
         """
         self._sites, inherited = sites, None if sites else inherited
         if self._group not in peers:
             raise ValueError(f"peers {sorted(peers)} do not include group {self._group}")
         self.abort()
+        self._record_reports()
         if (job_id, epoch) != (self._job_id, self._key[0]):
+            # An admitted group has no selection, and a repair or a fetch yields none.
+            is_next = (job_id, epoch) == (self._job_id, self._key[0] + 1) and not sites
+            if saved_step is not None and is_next and peers.items() <= self._peers.items():
+                self._slow_links.discard_selections(saved_step + 1)
+            else:
+                self._slow_links.discard_selections(None)
             self._job_id, self._key = job_id, (epoch, BEFORE_FIRST_STEP, 0, 0)
-        self._groups, self._inherited = tuple(sorted(peers)), inherited
-        neighbor_groups = self._tuning.find_neighbors(self._groups, self._group, sites=sites)
-        if inherited:
-            neighbor_groups |= self._tuning.find_neighbors(
-                self._groups, self._group, inherited.groups
-            )
-        neighbors = {peer: peers[peer] for peer in neighbor_groups}
+        self._peers, self._groups, self._inherited = dict(peers), tuple(sorted(peers)), inherited
+        slow_groups = self._slow_links.get_slow_groups((epoch, 0, (saved_step or 0) + 1, 0))
+        neighbors = {
+            peer: peers[peer]
+            for slice_groups in {(), inherited.groups if inherited else ()}
+            for peer in self._find_neighbors(self._group, slice_groups, slow_groups)
+        }
         lane_counts = self._tuning.get_lane_limits(len(peers))
         self._lanes.set_epoch(hash_text(job_id), epoch, neighbors, *lane_counts)
 
@@ -159,6 +183,7 @@ class Collective:
         self._check_contributors(segments, contributors)
         self._check_arrays(segments)
         self.abort()
+        self._record_reports()
         key = (self._key[0], attempt, step, phase)
         if key <= self._key:
             refused: Future[None] = Future()
@@ -173,32 +198,47 @@ class Collective:
         lanes = self._lanes.ensure_lanes(tuning.count_active_lanes(group_count, byte_count))
         lane_count = len(lanes)
         window_blocks = tuning.get_window_blocks(lane_count)
-        blocks = self._split_blocks(topology, lane_count, segments, contributors, slice_groups)
+        is_resumable = byte_count >= tuning.min_resumable_bytes
+        is_large = byte_count >= tuning.min_balanced_bytes and group_count >= MIN_GROUP_COUNT
+        is_balanced = is_large and is_resumable and topology.is_sliced and not self._sites
+        slow_groups = self._slow_links.get_slow_groups(key) if is_balanced else frozenset()
+        blocks = self._split_blocks(
+            topology, lane_count, segments, contributors, slice_groups, slow_groups
+        )
         shapes = [(s.encoding.input_dtype.itemsize, s.output_bytes, s.length) for s in segments]
         divisor = divisor or len(contributors)
         layout = hash_text(
-            f"{layout_digest} {shapes} {sorted(contributors)} {divisor} {slice_groups} {tuning}"
+            f"{layout_digest} {shapes} {sorted(contributors)} {divisor} {slice_groups} "
+            f"{sorted(slow_groups)} {tuning}"
         )
         sum_count = sum(block.plan.final_sum_count for block in blocks)
-        is_resumable = byte_count >= tuning.min_resumable_bytes
         reduction = Reduction(
             key, layout, divisor, lane_count, self._abort_lanes, sum_count, is_resumable
         )
+        reduction.slow_groups = slow_groups
         self._block_plans = [(b.plan, b.output_index, b.start) for b in blocks if is_resumable]
         outputs = [segment.output for segment in segments if segment.output is not None]
         is_early = len(outputs) < len(segments)
         assert is_resumable or not is_early, "only a resumable operation may lack its outputs"
-        reduction.outputs, self._segments = (None, segments) if is_early else (outputs, [])
+        self._reduction, self._segments = reduction, segments
+        if is_balanced and not phase:
+            block = self._create_report_block(contributors, slow_groups, len(blocks))
+            output = np.empty(block.length, REPORT_ENCODING.output_dtype)
+            self._report_exchange = _ReportExchange(output, byte_count, topology.level_count)
+            blocks.append(block)
+        if not is_early:
+            self._attach_outputs(outputs)
         # The lanes run beside the program's backward pass, and need the GIL for every frame.
         scope = ExitStack()
         scope.enter_context(shorten_switch_interval())
         reduction.future.add_done_callback(lambda _: scope.close())
-        self._reduction = reduction
+        peers = self._find_neighbors(self._group, slice_groups, slow_groups) if slow_groups else ()
+        neighbors = {peer: self._peers[peer] for peer in peers}
         inputs = inputs or InputProgress([(i, 0, s.length) for i, s in enumerate(segments)])
         inputs.on_change = partial(self._notify_lanes, lanes)
         for index, lane in enumerate(lanes):
             share = blocks[index::lane_count]
-            call = partial(lane.start_operation, reduction, share, window_blocks, inputs)
+            call = partial(lane.start_operation, reduction, share, window_blocks, inputs, neighbors)
             if not lane.poller.post_call(call):
                 reduction.release_lane(False)
         return reduction.future
@@ -207,20 +247,55 @@ class Collective:
         """Let the operation that has started without outputs compute and receive its results."""
         pairs = zip(self._segments, outputs, strict=True)
         self._check_arrays([segment._replace(output=output) for segment, output in pairs])
-        assert self._reduction is not None
-        self._reduction.outputs, self._segments = outputs, []
+        self._attach_outputs(outputs)
         self._notify_lanes(self._lanes)
+
+    def _attach_outputs(self, outputs: list[Array]) -> None:
+        assert self._reduction is not None
+        internal = [self._report_exchange.output] if self._report_exchange else []
+        self._reduction.outputs, self._segments = [*outputs, *internal], []
+
+    def _create_report_block(
+        self, contributors: GroupSet, slow_groups: GroupSet, index: int
+    ) -> Block:
+        """Its plan ignores `slow_groups`, so members that disagree on them exchange frames."""
+        groups, slice_groups = self._groups, self._get_slice_groups(self._key[2])
+        reports = np.zeros((len(groups), len(LinkReport._fields)), REPORT_ENCODING.input_dtype)
+        own_report = self._slow_links.get_own_report(is_slow=self._group in slow_groups)
+        reports[groups.index(self._group)] = own_report
+        topology = self._tuning.select_topology(len(slice_groups or groups), 0)
+        shape = (reports.size, REPORT_ENCODING, slice_groups)
+        plan = get_plan(topology, groups, self._group, contributors, *shape)
+        return Block(plan, reports.ravel(), len(self._segments), 0, reports.size, index, True)
+
+    def _record_reports(self) -> None:
+        """Call this once the last operation has ended, and before the groups change."""
+        exchange, self._report_exchange, reduction = self._report_exchange, None, self._reduction
+        if exchange is None or reduction is None or not reduction.has_succeeded:
+            return
+        # Otherwise a group that is no longer measured would stay slow.
+        if reduction.input_rates or self._group in reduction.slow_groups:
+            self._slow_links.record_own_rates(reduction.input_rates, exchange.byte_count)
+        rows = (exchange.output * reduction.divisor).reshape(len(self._groups), -1).tolist()
+        reports = dict(zip(self._groups, map(LinkReport._make, rows), strict=True))
+        self._slow_links.record_reports(reduction.key, reports, exchange.level_count)
+
+    def _find_neighbors(
+        self, group: int, slice_groups: tuple[int, ...], slow_groups: GroupSet
+    ) -> GroupSet:
+        """Return the peers of `group` both with and without `slow_groups`."""
+        find = partial(self._tuning.find_neighbors, self._groups, group, slice_groups, self._sites)
+        return find(frozenset()) | find(slow_groups)
 
     def find_result_holders(self, lost_groups: Set[int]) -> set[int]:
         """Return the groups from which this one can copy the results that it lacks."""
         groups, slice_groups = self._groups, self._get_slice_groups(self._key[2])
         if len(groups) <= MAX_FULL_REPAIR_GROUPS:
             return set(groups) - lost_groups - {self._group}
-        neighbors = self._tuning.find_neighbors(groups, self._group, slice_groups, self._sites)
+        slow_groups = self._reduction.slow_groups if self._reduction else frozenset()
+        neighbors = set(self._find_neighbors(self._group, slice_groups, slow_groups))
         for lost in neighbors & lost_groups:
-            neighbors = neighbors | self._tuning.find_neighbors(
-                groups, lost, slice_groups, self._sites
-            )
+            neighbors |= self._find_neighbors(lost, slice_groups, slow_groups)
         return neighbors - lost_groups - {self._group}
 
     def list_relayed_ranges(self) -> list[tuple[int, int, int]] | None:
@@ -268,11 +343,15 @@ class Collective:
         return tuple(sorted({peer for lane in self._lanes for peer in lane.unreachable}))
 
     def measure_send_seconds(self) -> float:
-        """Return for how long this member's link was busy. Call this once after each step's end."""
-        return self._send_meter.measure_step(self._iter_sockets())
+        """Return for how long this member's link was busy. Call this once after each step's end.
+
+        A slow group returns the time that it would need as an owner, and so remains a straggler.
+        """
+        is_slow = self._reduction is not None and self._group in self._reduction.slow_groups
+        return self._send_meter.measure_step(self._iter_sockets()) * (2 if is_slow else 1)
 
     def _iter_sockets(self) -> Iterator[socket.socket]:
-        yield from next(iter(self._lanes)).list_sockets()
+        yield from next(iter(self._lanes)).get_sockets().values()
 
     def is_receiving(self) -> bool | None:
         """Return whether the running operation has recently received data. None if none runs."""
@@ -328,14 +407,15 @@ class Collective:
         segments: list[Segment],
         contributors: frozenset[int],
         slice_groups: tuple[int, ...],
+        slow_groups: GroupSet = frozenset(),
     ) -> list[Block]:
         blocks: list[Block] = []
         byte_count = sum(segment.output_bytes for segment in segments)
         block_bytes = self._tuning.get_block_bytes(
-            topology, slice_groups or self._groups, byte_count, self._sites
+            topology, slice_groups or self._groups, byte_count, self._sites, slow_groups
         )
         max_bytes = min(block_bytes, -(-byte_count // lane_count))
-        variant_count = count_variants(topology, self._groups, slice_groups)
+        variant_count = count_variants(topology, self._groups, slice_groups, slow_groups)
         for index, segment in enumerate(segments):
             encoding, source, _, tensor_ends = segment
             item_bytes = encoding.output_dtype.itemsize
@@ -352,6 +432,7 @@ class Collective:
                     slice_groups,
                     len(blocks) % variant_count,
                     self._sites,
+                    slow_groups,
                 )
                 plan = get_plan(topology, self._groups, self._group, contributors, *shape)
                 part = None if source is None else source[span.start : span.stop]

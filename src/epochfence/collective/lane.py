@@ -23,7 +23,7 @@ from epochfence.collective.link import Link
 from epochfence.collective.mesh import UNREACHABLE_TICKS, Mesh
 from epochfence.collective.operands import OperandStore
 from epochfence.collective.operation import Operation
-from epochfence.collective.pacing import ReceiveMeter
+from epochfence.collective.pacing import SLOW_GROUP_WINDOW_FACTOR, ReceiveMeter
 from epochfence.collective.poller import Poller
 from epochfence.collective.reduction import Block, CollectiveError, InputProgress, Reduction
 from epochfence.errors import ProtocolError
@@ -108,9 +108,16 @@ class Lane:
                 self._send_control(connection, Kind.KEEPALIVE)
 
     def start_operation(
-        self, reduction: Reduction, blocks: list[Block], window: int, inputs: InputProgress
+        self,
+        reduction: Reduction,
+        blocks: list[Block],
+        window: int,
+        inputs: InputProgress,
+        further_neighbors: dict[int, Address],
     ) -> None:
+        """`further_neighbors` stay connected until the epoch ends."""
         self._end_operation()
+        self._mesh.add_neighbors(reduction.key[0], further_neighbors)
         self._set_key(reduction.key, reduction.layout)
         if self._late and self._late.reduction.step != reduction.step:
             self._late = None
@@ -132,10 +139,10 @@ class Lane:
         self._send_frames()
         self._resume_parked()
 
-    def list_sockets(self) -> list[socket.socket]:
-        """Return those of the neighbors. Any thread may call this."""
-        connections = [link.connection for link in list(self._mesh.links.values())]
-        return [connection.socket for connection in connections if connection]
+    def get_sockets(self) -> dict[int, socket.socket]:
+        """Return those of the neighbors, by group. Any thread may call this."""
+        connections = [(link.peer, link.connection) for link in list(self._mesh.links.values())]
+        return {peer: connection.socket for peer, connection in connections if connection}
 
     def read_inputs(self) -> None:
         if (operation := self._operation) is not None:
@@ -223,6 +230,8 @@ class Lane:
                 connection.set_late_destination(
                     late.allocate_destination(header) if late and header else None
                 )
+        if is_complete and (rate := operation.input_meter.measure_rate(self.get_sockets())):
+            operation.reduction.input_rates.append(rate)
         self._meter.end_operation(is_complete, phase=self._key[3])
         if self._meter.get_rate() is None:
             self._mesh.limit_flows(None)
@@ -321,6 +330,8 @@ class Lane:
             is_rejected = True
         elif header.payload_bytes and operation is not None:
             link.is_connection_used = True
+            if header.kind == Kind.INVENTORY:
+                operation.input_meter.start_flow(link.peer, self.get_sockets())
             connection.set_destination(
                 operation.get_destination(header),
                 is_verified_later=operation.is_verified_later(header),
@@ -345,9 +356,15 @@ class Lane:
                 self._drop_connection(link.connection, "it replaced its connection")
             self._mesh.add_connection(connection, link)
             self._send_control(connection, Kind.KEEPALIVE)
+        elif is_hello and hello.job == self._job and self._is_further_neighbor(hello):
+            self._park_connection(connection, hello)
         else:
             self.rejected_count += 1
             self._mesh.close_connection(connection)
+
+    def _is_further_neighbor(self, hello: Header) -> bool:
+        """Return whether a later operation, which the sender has started, may add its link."""
+        return hello.key > self._key and hello.sender not in self._mesh.links
 
     def _park_connection(self, connection: PeerConnection, header: Header) -> None:
         """Leave the rest of the stream in the kernel's buffers, whose size is bounded."""
@@ -438,9 +455,13 @@ class Lane:
     def _run_tick(self) -> None:
         """Silence is counted in ticks, so a pause of this process makes no peer unreachable."""
         self._next_tick, self._keepalive_at = None, time.monotonic()
+        if self._operation is not None:
+            self._operation.input_meter.sample_flows(self.get_sockets())
         if self._operation is not None and self._is_paced:
             self._meter.add_sample(self._keepalive_at, self._mesh.count_received_bytes())
             rate = self._meter.get_rate()
+            if rate and self._group in self._operation.reduction.slow_groups:
+                rate *= SLOW_GROUP_WINDOW_FACTOR
             self._mesh.limit_flows(rate and rate / self._operation.active_flow_count)
         unreachable = []
         self._tick_count += 1

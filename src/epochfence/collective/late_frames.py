@@ -53,6 +53,6 @@ class LateFrames:
         if header.kind == Kind.CONTRIBUTION:
             key = block.get_operand_key(hop.peer, hop.span, hop.source)
             self._store.add_operand(key, data, header.payload_checksum)
-        else:
+        elif not block.is_internal:
             span = block.get_result_span(hop.span, header.payload_checksum)
             self.reduction.late_results.append((span, data))

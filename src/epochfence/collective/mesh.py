@@ -50,6 +50,9 @@ class Mesh:
             ):
                 # After a partition, TCP's retransmission backoff would outlast a new handshake.
                 self.close_connection(connection)
+        self.add_neighbors(epoch, neighbors)
+
+    def add_neighbors(self, epoch: int, neighbors: dict[int, Address]) -> None:
         for peer, address in neighbors.items():
             if peer not in self.links:
                 self.links[peer] = Link(peer, address, epoch)

@@ -7,6 +7,7 @@ from collections.abc import Iterator, Set
 from functools import cached_property
 
 from epochfence.collective.frames import Header, Kind
+from epochfence.collective.input_meter import InputMeter
 from epochfence.collective.late_frames import LateFrames
 from epochfence.collective.operands import PARTIAL_SUM_SENDER, Operand, OperandKey, OperandStore
 from epochfence.collective.pacing import count_active_flows
@@ -68,6 +69,10 @@ class Operation:
         self.reduction = reduction
         self.receive_counts: Counter[int] = Counter()
         self.send_counts: Counter[int] = Counter()
+        input_bytes: Counter[int] = Counter()
+        for block in blocks if reduction.is_resumable else ():
+            input_bytes.update({} if block.is_internal else block.plan.input_bytes)
+        self.input_meter = InputMeter(input_bytes)
         for plan, count in Counter(block.plan for block in blocks).items():
             self.receive_counts.update({p: n * count for p, n in plan.receive_counts.items()})
             self.send_counts.update({p: n * count for p, n in plan.send_counts.items()})
@@ -77,19 +82,24 @@ class Operation:
         for counts in (self.send_counts, self.receive_counts):
             counts.update(2 * self._control_peers)
         self._unsent_count = self.send_counts.total()
-        self._queue = SendQueue(peers, self._control_peers, admitted_peers)
+        self._queue = SendQueue(
+            peers,
+            self._control_peers,
+            admitted_peers,
+            is_ordered_per_peer=bool(reduction.slow_groups),
+        )
         self.outbox = self._queue.outbox
         """Frames to send, with their peers. The lane removes them, and calls `complete_send`."""
         self._blocks, self._window_blocks, self._store = blocks, window_blocks, store
         self._inputs, self._range_count = inputs, 0
         self._block_ends = [(b.output_index, b.start + b.length) for b in blocks]
-        self._unready_counts = {index: block.length for index, block in enumerate(blocks)}
+        self._unready_counts = {i: b.length for i, b in enumerate(blocks) if not b.is_internal}
         """The missing input elements of each block that is not ready."""
         self._overlaps: dict[int, list[tuple[tuple[int, int, int], int]]] = defaultdict(list)
         """By block, its input ranges and the number of its elements in each."""
         self.has_corrupt_input = False
         """The lane must discard `outbox`, without which no group finishes."""
-        self._ready: deque[int] = deque()
+        self._ready = deque(index for index, block in enumerate(blocks) if block.is_internal)
         self._started: set[int] = set()
         self._finished: set[int] = set()
         self._progress: dict[int, _BlockProgress] = {}
@@ -259,7 +269,7 @@ class Operation:
         progress = self._progress[header.block]
         kind = Kind.CONTRIBUTION if header.kind == Kind.REUSE else header.kind
         stage_index, hop = progress.expected.pop((header.sender, kind, header.start))
-        if header.kind == Kind.RESULT:
+        if header.kind == Kind.RESULT and not progress.block.is_internal:
             self._record_result(progress.block, hop.span, header.payload_checksum)
         elif header.kind == Kind.CONTRIBUTION:
             self._get_operand(progress.block, hop).checksum = header.payload_checksum
@@ -305,7 +315,8 @@ class Operation:
             if progress.stage_index == plan.last_input_stage:
                 self._verify_inputs(index)
             # A repair or a learner may copy any recorded result, so this follows the verification.
-            if stage.sum_span and checksum is not None and not self.has_corrupt_input:
+            is_recorded = not (self.has_corrupt_input or progress.block.is_internal)
+            if stage.sum_span and checksum is not None and is_recorded:
                 self._record_result(progress.block, stage.sum_span, checksum)
                 self.reduction.record_final_sum()
             progress.stage_index += 1
@@ -341,7 +352,7 @@ class Operation:
     def _confirm_input(self, progress: _BlockProgress, span: range, checksum: int) -> None:
         block = progress.block
         elements = (block.output_index, block.start + span.start, block.start + span.stop)
-        if self._inputs.confirm_range(elements, checksum):
+        if not block.is_internal and self._inputs.confirm_range(elements, checksum):
             progress.confirmed_ranges.append(elements)
 
     def _verify_inputs(self, index: int) -> None:

@@ -19,6 +19,8 @@ MIN_FRAGMENT_BYTES = 8 << 10
 MAX_QUEUE_BYTES = 1 << 20
 """Flows with a larger share of QUEUE_SECONDS are not limited."""
 OPERATION_RATE_COUNT = 8
+SLOW_GROUP_WINDOW_FACTOR = 2.5
+"""A slow group's acknowledgements wait behind its inputs, whose windows suit faster links."""
 
 
 class FlowLimits(NamedTuple):

@@ -20,6 +20,8 @@ MAX_UNALIGNED_ROW_LENGTH = 10
 """Rows up to this length give each member a slice, even if their lengths differ. That costs more
 frames and connections, but one member without a slice would add over 5% to the others' bytes."""
 
+GroupSet = frozenset[int]
+
 
 class Source(Enum):
     INPUT = auto()
@@ -89,15 +91,29 @@ def _fill_vacant_columns(row: Sequence[int], numbers: range) -> list[int]:
     return [number if number in row else next(last_groups) for number in numbers[: len(row)]]
 
 
-def build_rows(groups: Sequence[int], level_count: int, is_sliced: bool) -> list[Row]:
-    """Without `is_sliced`, the first member of a row sums the whole span, which makes a tree."""
+def _list_possible_owners(members: Sequence[int], slow_groups: GroupSet) -> list[int]:
+    """The last members replace the slow ones, so that the others keep their columns."""
+    fast = [group for group in members if group not in slow_groups] or list(members)
+    last_groups = reversed(fast)
+    return [group if group in fast else next(last_groups) for group in members[: len(fast)]]
+
+
+def build_rows(
+    groups: Sequence[int], level_count: int, is_sliced: bool, slow_groups: GroupSet = frozenset()
+) -> list[Row]:
+    """Without `is_sliced`, the first member of a row sums the whole span, which makes a tree.
+
+    `slow_groups` own no slice, unless their row has no other member. They stay in their rows, so
+    that the order of every sum is the same with and without them.
+    """
     rows = split_rows(groups, level_count)
-    lengths = list(map(len, rows))
-    if not (is_sliced and max(lengths) <= MAX_UNALIGNED_ROW_LENGTH):
+    owners = [_list_possible_owners(row, slow_groups) for row in rows]
+    lengths = list(map(len, owners))
+    if not (is_sliced and max(map(len, rows)) <= MAX_UNALIGNED_ROW_LENGTH):
         lengths = [min(lengths) if is_sliced else 1] * len(rows)
     return [
-        Row(row, [(owner,) for owner in row[:length]])
-        for row, length in zip(rows, lengths, strict=True)
+        Row(row, [(owner,) for owner in row_owners[:length]])
+        for row, row_owners, length in zip(rows, owners, lengths, strict=True)
     ]
 
 
@@ -106,7 +122,9 @@ def build_site_rows(sites: Sequence[Sequence[int]], is_sliced: bool) -> list[Row
     return [Row(site, [(owner,) for owner in (site if is_sliced else site[:1])]) for site in sites]
 
 
-def inherit_rows(rows: list[Row], groups: Set[int], variant: int) -> list[Row]:
+def inherit_rows(
+    rows: list[Row], groups: Set[int], variant: int, slow_groups: GroupSet = frozenset()
+) -> list[Row]:
     """Give the slices of the absent groups to the other `groups` of their rows, who keep their own.
 
     A single row splits each such slice. Of several rows, one member per `variant` takes it whole,
@@ -115,11 +133,12 @@ def inherit_rows(rows: list[Row], groups: Set[int], variant: int) -> list[Row]:
     remaining = []
     for row in rows:
         members, slices = [group for group in row.members if group in groups], []
-        substitutes = islice(cycle(members), variant, None)
+        possible_owners = _list_possible_owners(members, slow_groups)
+        substitutes = islice(cycle(possible_owners), variant, None)
         for owners in row.slices if members else ():
             is_split = len(rows) == 1 and len(row.slices) > 1
             if owners[0] not in groups:
-                owners = tuple(members) if is_split else (next(substitutes),)
+                owners = tuple(possible_owners) if is_split else (next(substitutes),)
             slices.append(owners)
         remaining += [Row(members, slices)] if members else []
     added = sorted(groups - {group for row in rows for group in row.members})

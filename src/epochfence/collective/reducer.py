@@ -36,6 +36,7 @@ class Reducer(Protocol):
         inherited: InheritedSlices | None = None,
         *,
         sites: Sites = (),
+        saved_step: int | None = None,
     ) -> None: ...
 
     def start_reduce(

@@ -10,8 +10,9 @@ from typing import NamedTuple
 import numpy as np
 
 from epochfence.collective.frames import OperationKey
+from epochfence.collective.input_meter import InputRate
 from epochfence.collective.operands import OperandKey
-from epochfence.collective.plans import Source
+from epochfence.collective.plans import GroupSet, Source
 from epochfence.collective.topology import Plan
 from epochfence.errors import EpochfenceError
 from epochfence.state.encodings import Encoding
@@ -96,6 +97,8 @@ class Block(NamedTuple):
     length: int
     number: int
     """The index of the block in the whole operation."""
+    is_internal: bool = False
+    """It has the link reports, which are ready at once. The caller sees none of its spans."""
 
     def get_operand_key(self, sender: int, span: range, source: Source) -> OperandKey:
         byte_count = len(span) * self.plan.dtypes[source].itemsize
@@ -135,6 +138,10 @@ class Reduction:
         self.layout = layout
         self.divisor = divisor
         self.is_resumable = is_resumable
+        self.slow_groups: GroupSet = frozenset()
+        """They own no slice."""
+        self.input_rates: list[InputRate] = []
+        """Of each complete lane that has sent inputs."""
         self.outputs: list[Array] | None = None
         """Until the caller sets them, the lanes only exchange operands."""
         self.missing_sum_count = final_sum_count
@@ -152,6 +159,10 @@ class Reduction:
         self._is_complete = True
         self._error: CollectiveError | None = None
         self._read_counts: Counter[tuple[int, int, int]] = Counter()
+
+    @property
+    def has_succeeded(self) -> bool:
+        return self.released.is_set() and self._is_complete
 
     def record_read(self, elements: tuple[int, int, int], element_count: int) -> bool:
         """Return whether the lanes have now read the whole input range `elements`."""

@@ -3,6 +3,9 @@
 All contributions precede the results, and one copy of each result precedes the others. So a crash
 finds either no result that must be discarded, or every result on two members, except during a short
 interval between the two (journal/crash-repair.md).
+
+A slow group must receive results while it still sends its inputs, so an operation with slow groups
+keeps that order only among the frames for one peer (journal/all-reduce-tail.md).
 """
 
 from collections import deque
@@ -47,8 +50,14 @@ class SendQueue:
     """Hands the lane one frame per peer at a time, so that a later one can still overtake."""
 
     def __init__(
-        self, peers: Iterable[int], unready_peers: Iterable[int], admitted_peers: Iterable[int] = ()
+        self,
+        peers: Iterable[int],
+        unready_peers: Iterable[int],
+        admitted_peers: Iterable[int] = (),
+        *,
+        is_ordered_per_peer: bool = False,
     ) -> None:
+        self._is_ordered_per_peer = is_ordered_per_peer
         self._admitted_peers = frozenset(admitted_peers)
         """They only receive results, on connections that were opened for this operation."""
         self.outbox: list[tuple[int, Payload]] = []
@@ -82,10 +91,15 @@ class SendQueue:
         return [peer for peer in peers if peer in admitted or len(queues[peer]) >= min_count]
 
     def release_frames(self) -> bool:
-        """Move frames of the first priority to `outbox`, and return whether there were any."""
-        priority = next((index for index, queues in enumerate(self._queues) if queues), None)
-        if priority is None:
-            return False
+        """Move the frames that may leave to `outbox`, and return whether there were any."""
+        for priority, queues in enumerate(self._queues):
+            if queues and self._release_priority(priority):
+                return True
+            if queues and not self._is_ordered_per_peer:
+                break
+        return False
+
+    def _release_priority(self, priority: int) -> bool:
         queues, busy_counts = self._queues[priority], self._busy_counts
         blocked = self.unready_peers if priority >= Priority.FIRST_COPY else ()
         peers = [peer for peer in queues if not (busy_counts[peer] or peer in blocked)]

@@ -8,10 +8,11 @@ from functools import lru_cache
 
 from epochfence.collective.frames import MAX_PAYLOAD_BYTES, Kind
 from epochfence.collective.plans import (
+    GroupSet,
     Hop,
+    Row,
     Source,
     Stage,
-    build_grid_plan,
     build_rows,
     build_site_rows,
     build_stages,
@@ -37,6 +38,8 @@ FRAME_BYTES, BLOCK_BYTES = 1 << 20, 8 << 20
 LARGE_BLOCK_COUNT = 64
 """A larger operation has this many blocks, since each frame costs time under the GIL."""
 MAX_FRAME_BYTES = 4 << 20
+MIN_PIPELINED_FRAME_BYTES = 64 << 10
+"""With slow groups, their links are idle for the first and the last block, so blocks are small."""
 MAX_CONCURRENT_BLOCKS = 4
 """The blocks whose inputs are hashed and queued ahead of the links, over all lanes."""
 
@@ -46,6 +49,14 @@ class Topology(StrEnum):
     TWO_LEVEL = "two_level"
     STAR = "star"
     TREE = "tree"
+
+    @property
+    def level_count(self) -> int:
+        return _GRIDS[self][0]
+
+    @property
+    def is_sliced(self) -> bool:
+        return _GRIDS[self][1]
 
 
 # The level count and whether the span is sliced.
@@ -73,6 +84,8 @@ class Tuning:
     """An operation uses at most one lane per this many bytes."""
     min_resumable_bytes: int = MIN_RESUMABLE_BYTES
     """From this size on, an operation may start without outputs, and reuses earlier operands."""
+    min_balanced_bytes: int = MIN_RESUMABLE_BYTES
+    """From this size on, a resumable operation gives no slice to the groups with slow links."""
 
     def __post_init__(self) -> None:
         if self.frame_bytes is not None and not 8 <= self.frame_bytes <= MAX_PAYLOAD_BYTES // 2:
@@ -110,14 +123,20 @@ class Tuning:
         return max(2, MAX_CONCURRENT_BLOCKS // lane_count)
 
     def get_block_bytes(
-        self, topology: Topology, groups: Sequence[int], byte_count: int, sites: Sites = ()
+        self,
+        topology: Topology,
+        groups: Sequence[int],
+        byte_count: int,
+        sites: Sites = (),
+        slow_groups: GroupSet = frozenset(),
     ) -> int:
-        level_count, is_sliced = _GRIDS[topology]
-        slice_count = min(map(len, sites or split_rows(groups, level_count))) if is_sliced else 1
+        rows = _build_rows(topology, groups, sites, slow_groups)
+        slice_count = min(len(row.slices) for row in rows)
         if self.frame_bytes:
             return self.frame_bytes * slice_count
         large_bytes = min(byte_count // LARGE_BLOCK_COUNT, MAX_FRAME_BYTES * slice_count)
-        return max(large_bytes, min(BLOCK_BYTES, FRAME_BYTES * slice_count))
+        frame_bytes = MIN_PIPELINED_FRAME_BYTES if slow_groups else FRAME_BYTES
+        return max(large_bytes, min(BLOCK_BYTES, frame_bytes * slice_count))
 
     def find_neighbors(
         self,
@@ -125,18 +144,12 @@ class Tuning:
         group: int,
         slice_groups: tuple[int, ...] = (),
         sites: Sites = (),
-    ) -> set[int]:
+        slow_groups: GroupSet = frozenset(),
+    ) -> GroupSet:
         """Return the groups that `group` exchanges frames with, for payloads of any size."""
         # The unsliced topologies use a subset of the connections of the sliced ones.
         topology = self.select_topology(len(slice_groups or groups), MAX_UNSLICED_BYTES + 1)
-        return {
-            hop.peer
-            for variant in range(count_variants(topology, groups, slice_groups))
-            for stage in _build_stages(
-                topology, groups, group, frozenset(groups), 1 << 32, slice_groups, variant, sites
-            )
-            for hop in (*stage.sends, *stage.receives)
-        }
+        return _find_neighbors(topology, groups, group, slice_groups, sites, slow_groups)
 
 
 class Plan:
@@ -151,6 +164,9 @@ class Plan:
         self.send_bytes: Counter[int] = Counter()
         for send in (send for stage in stages for send in stage.sends):
             self.send_bytes[send.peer] += len(send.span) * self.dtypes[send.source].itemsize
+        self.input_bytes: Counter[int] = Counter()
+        for send in stages[0].sends:
+            self.input_bytes[send.peer] += len(send.span) * encoding.input_dtype.itemsize
         self.stage_receive_counts = [len(stage.receives) for stage in stages]
         self.final_sum_count = sum(stage.is_final_sum for stage in stages)
         self.last_input_stage = max(
@@ -180,12 +196,23 @@ class Plan:
 
 @lru_cache(maxsize=16)
 def count_variants(
-    topology: Topology, groups: tuple[int, ...], slice_groups: tuple[int, ...]
+    topology: Topology,
+    groups: tuple[int, ...],
+    slice_groups: tuple[int, ...],
+    slow_groups: GroupSet = frozenset(),
 ) -> int:
     """Return the number of ways in which blocks assign the slices of the absent `slice_groups`."""
-    rows = split_rows(slice_groups, _GRIDS[topology][0]) if slice_groups else []
-    counts = ((len(set(groups).intersection(row)), len(row)) for row in rows if len(rows) > 1)
-    return max([1, *(present for present, length in counts if present < length)])
+    rows = split_rows(slice_groups, topology.level_count) if slice_groups else []
+    present = ((set(groups).intersection(row), len(row)) for row in rows if len(rows) > 1)
+    return max([1, *(len(row - slow_groups or row) for row, count in present if len(row) < count)])
+
+
+def _build_rows(
+    topology: Topology, groups: Sequence[int], sites: Sites, slow_groups: GroupSet
+) -> list[Row]:
+    if sites:
+        return build_site_rows(sites, topology.is_sliced)
+    return build_rows(groups, topology.level_count, topology.is_sliced, slow_groups)
 
 
 def _build_stages(
@@ -197,15 +224,30 @@ def _build_stages(
     slice_groups: tuple[int, ...],
     variant: int,
     sites: Sites,
+    slow_groups: GroupSet,
 ) -> list[Stage]:
-    level_count, is_sliced = _GRIDS[topology]
-    if sites:
-        rows = build_site_rows(sites, is_sliced)
-        return build_stages(rows, group, contributors, range(length), is_sliced)
-    if not slice_groups:
-        return build_grid_plan(groups, group, contributors, range(length), level_count, is_sliced)
-    rows = inherit_rows(build_rows(slice_groups, level_count, is_sliced), set(groups), variant)
-    return build_stages(rows, group, contributors, range(length), is_sliced)
+    rows = _build_rows(topology, slice_groups or groups, sites, slow_groups)
+    if slice_groups and not sites:
+        rows = inherit_rows(rows, set(groups), variant, slow_groups)
+    return build_stages(rows, group, contributors, range(length), topology.is_sliced)
+
+
+@lru_cache(maxsize=16)
+def _find_neighbors(
+    topology: Topology,
+    groups: tuple[int, ...],
+    group: int,
+    slice_groups: tuple[int, ...],
+    sites: Sites,
+    slow_groups: GroupSet,
+) -> GroupSet:
+    shape = (topology, groups, group, frozenset(groups), 1 << 32, slice_groups)
+    return frozenset(
+        hop.peer
+        for variant in range(count_variants(topology, groups, slice_groups, slow_groups))
+        for stage in _build_stages(*shape, variant, sites, slow_groups)
+        for hop in (*stage.sends, *stage.receives)
+    )
 
 
 @lru_cache(maxsize=128)
@@ -219,9 +261,10 @@ def get_plan(
     slice_groups: tuple[int, ...] = (),
     variant: int = 0,
     sites: Sites = (),
+    slow_groups: GroupSet = frozenset(),
 ) -> Plan:
     """With `slice_groups`, each group owns the slice that it had there."""
     stages = _build_stages(
-        topology, groups, group, contributors, length, slice_groups, variant, sites
+        topology, groups, group, contributors, length, slice_groups, variant, sites, slow_groups
     )
     return Plan(stages, encoding)

@@ -96,6 +96,7 @@ class UpdateWorker:
             epoch.peers,
             sites=epoch.sites,
             inherited=epoch.inherited_slices,
+            saved_step=epoch.value.step,
         )
 
     def _adopt_buffer(self, gradients: GradientBuffer) -> GradientBuffer:
