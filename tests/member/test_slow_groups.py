@@ -1,19 +1,20 @@
 """Faults of jobs in which group 1 owns no slice. Its link report is injected."""
 
-import numpy as np
+from functools import partial
+
 import pytest
 from jobs.trainer import Trainer
 from member.test_interrupted_reduce import (
     HELD_STEP,
-    LAYER_SIZE,
     LargeTrainer,
     wait_for_result_copies,
 )
 from member.test_sparse_gradients import SparseTrainer, check_tables
 
-from epochfence.collective import Collective
+from epochfence.collective import Collective, Topology, Tuning
 from epochfence.collective.send_queue import Priority
 from epochfence.collective.slow_links import LinkReport, SlowLinks
+from epochfence.member import runtime
 
 SLOW_GROUP = 1
 
@@ -40,9 +41,13 @@ class DenseTrainer(SlowLinkTrainer, LargeTrainer):
     pass
 
 
-class LargeSparseTrainer(SlowLinkTrainer, SparseTrainer):
-    def compute_gradients(self, step):
-        return {**super().compute_gradients(step), "dense": np.ones(LAYER_SIZE, np.float32)}
+class RowTrainer(SlowLinkTrainer, SparseTrainer):
+    """Both all-reduces of a step have slow groups, although they are small."""
+
+    def create_replica(self):
+        tuning = Tuning(Topology.DIRECT, min_resumable_bytes=1, min_balanced_bytes=1)
+        runtime.Collective = partial(Collective, tuning=tuning)
+        return super().create_replica()
 
 
 def get_slow_groups(job, step):
@@ -74,10 +79,9 @@ def test_repetition_keeps_the_slow_group(start_job):
 
 
 def test_sparse_job_continues_after_a_heal_a_mismatch_and_a_service_restart(start_job):
-    job = start_job(LargeSparseTrainer, group_count=4)
+    job = start_job(RowTrainer, group_count=4)
 
     def wait_for_slow_step():
-        """The rows of a step follow in a second all-reduce, which is too small for slow groups."""
         steps = (job.wait_for_more_steps().saved_step for _ in range(5))
         assert any([SLOW_GROUP] in get_slow_groups(job, step) for step in steps)
 
@@ -90,4 +94,5 @@ def test_sparse_job_continues_after_a_heal_a_mismatch_and_a_service_restart(star
     wait_for_slow_step()
     job.restart(job.services[0])
     wait_for_slow_step()
+    job.kill(*job.get_all_members())
     check_tables(job)
