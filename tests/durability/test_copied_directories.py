@@ -134,6 +134,12 @@ def test_crash_in_the_replacement_of_a_record_file_leaves_no_copy(tmp_path, sync
     assert not run_leader(tmp_path)
 
 
+def test_identity_without_a_directory_inode_has_the_same_files():
+    stored = OriginIdentity(1, 2, 3, 4)
+    current = replace(stored, directory_inode=5)
+    assert current.has_same_files(stored) and not current.is_copy_of(stored)
+
+
 def test_remount_that_changes_inode_numbers_is_no_copy():
     stored = OriginIdentity(100, 90, marker_inode=5, record_inode=6)
     assert not replace(stored, marker_inode=15, record_inode=16).is_copy_of(stored)
@@ -210,7 +216,12 @@ def test_chown_before_a_start_leaves_no_copy(tmp_path, option):
 
 @pytest.mark.parametrize(
     ("command", "has_copied_files"),
-    [("mv disk original && cp -a original disk", True), ("chmod -R u+rw disk", False)],
+    [
+        ("mv disk original && cp -a original disk", True),
+        ("cp -al disk backup && rm -r disk && mv backup disk", True),
+        ("cp -al disk backup && rm -r disk && cp -al backup disk", True),
+        ("chmod -R u+rw disk", False),
+    ],
 )
 def test_change_time_alone_shows_no_copied_files(tmp_path, command, has_copied_files):
     run_leader(tmp_path, ADMITTED, create_progress(1))

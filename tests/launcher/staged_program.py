@@ -77,6 +77,8 @@ def train_stages(stages):
                     record_event("evaluated", final_step=final_step)
             wait_for_flag_removal(f"hold-rank-{os.environ['EPOCHFENCE_RANK']}-close")
         record_event("closed")
+        if os.path.exists("reset-weights"):
+            state["weights"][:] = 100
     if has_flag("exit-after-close"):
         sys.exit("cannot save the model")
     wait_for_flag_removal("hold-exit")

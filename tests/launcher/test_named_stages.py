@@ -150,3 +150,11 @@ def test_restart_passes_a_stage_whose_successor_has_not_started_its_loop(workspa
     assert launcher.wait_for_exit() == 0, launcher.stderr
     assert not workspace.get_events("computing", stage=0, restart_count=1)
     assert list_loop_ends(workspace, 30) == [30]
+
+
+def test_change_after_a_break_is_refused_again_by_a_repeated_command(workspace):
+    workspace.set_flag("reset-weights")
+    set_group_flags(workspace, "break-stage-0-at-5")
+    for _ in range(2):
+        command = workspace.run_command(*RUN, *create_command([25], [30]), exit_code=8)
+        assert "unsaved change: 'weights' changed" in command.stderr

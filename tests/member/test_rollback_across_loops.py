@@ -52,6 +52,16 @@ def test_later_loop_computes_no_step_of_an_earlier_loop(cluster, first_loop):
         find_first_step_after_rollback(replica, cluster)
 
 
+def test_loop_that_a_resumed_process_has_chosen_computes_no_earlier_step(cluster):
+    """The program may have skipped loops, since the first one has ended on a later step."""
+    with create_replica() as replica:
+        train_steps(replica, 4)
+    expected = pytest.raises(RestartRequiredError, match=r"returned to step 1, .* up to 4;")
+    with expected, create_replica() as replica:
+        train_steps(replica, 0)
+        find_first_step_after_rollback(replica, cluster)
+
+
 def test_loop_repeats_its_own_steps(cluster):
     with create_replica() as replica:
         train_steps(replica, 0)

@@ -1,5 +1,6 @@
 """Known issues of recoveries, with and without a store."""
 
+import pytest
 from jobs.known_issues import check_promise, parametrize_trigger
 from msgspec.structs import replace
 from scenarios.runner import ScenarioRunner
@@ -47,7 +48,7 @@ def test_undetected_copies_save_no_step_while_the_store_is_unreachable(no_witnes
     check_promise(not status.counters["commits"] or status.job_id != job_id, status.saved_step)
 
 
-@parametrize_trigger("restarts_service", True, False, "the wait counts from a term's first reports")
+@pytest.mark.parametrize("restarts_service", [True, False])
 def test_stopped_job_waits_for_a_late_group_and_keeps_its_id(restarts_service):
     runner, _ = start_job(options="compute_seconds=1")
     runner.run_script("sleep 35")
@@ -59,7 +60,7 @@ def test_stopped_job_waits_for_a_late_group_and_keeps_its_id(restarts_service):
     check_promise(get_status(runner).job_id == job_id, get_status(runner).job_id)
 
 
-@parametrize_trigger("restarts_service", True, False, "a resume from an upload keeps the list")
+@pytest.mark.parametrize("restarts_service", [True, False])
 def test_resume_on_empty_disks_lists_no_lost_checkpoint(restarts_service):
     options = "checkpoint_interval=4 retained_checkpoints=16 retention_interval=1"
     runner, _ = start_job(options=options)

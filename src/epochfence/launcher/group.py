@@ -325,6 +325,15 @@ class GroupSupervisor:
             cause = await self._run_ranks() or await self._find_eviction()
             await self._record_repetition()
             self._record_opening()
+            if cause and self._is_restart_planned:
+                await self._watcher.refresh_status()
+                if self._is_stopping or self._is_drained:
+                    break
+                self.is_outcome_pending = False
+                cause = "a rollback has returned to an earlier loop"
+                self.failures.record_eviction(f"in group {self.group}, {cause}")
+                self._log_event(logging.INFO, f"restarting, since {cause}")
+                continue
             if await self._is_evicted_from_pool_group():
                 await self._record_failure_position()
                 self.is_outcome_pending = False
@@ -355,6 +364,11 @@ class GroupSupervisor:
             self._log_event(logging.WARNING, f"{cause}; restarting in {backoff:g} s")
             await asyncio.sleep(backoff)
         return Outcome.STOPPED
+
+    @property
+    def _is_restart_planned(self) -> bool:
+        """Its exit is no failure, and counts toward no limit."""
+        return any(each.needs_restart for each in self._read_programs())
 
     def _record_opening(self) -> None:
         if self._needs_replica:
@@ -632,7 +646,8 @@ class GroupSupervisor:
                         if exit_code == UNCAUGHT_EXCEPTION_EXIT_CODE:
                             self._raising_rank = rank
                         cause = f"rank {rank} {describe_exit(exit_code)}"
-                        return cause if round_end else self._record_crash(cause)
+                        is_crash = not (round_end or self._is_restart_planned)
+                        return self._record_crash(cause) if is_crash else cause
             if not running:
                 return round_end.reason if round_end and not is_finished else None
             if round_end and not (round_end.is_draining or is_finished):

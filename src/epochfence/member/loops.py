@@ -20,6 +20,10 @@ class LoopHistory:
         self._last_earlier_yield = self._last_yield
 
     def end_loop(self, step: int) -> None:
+        """`step` is the state's, from which the program may choose its next loop.
+
+        After a restart, it exceeds the loop's `final_step`.
+        """
         self._ended_step = max(self._ended_step, step)
 
     def begin_step(self, step: int, job_id: str | None) -> None:

@@ -18,6 +18,7 @@ from epochfence.errors import (
     ConfigurationError,
     MemberReleased,
     RefusedError,
+    RestartRequiredError,
     StepRefusedError,
 )
 from epochfence.healing import describe_environment
@@ -258,8 +259,7 @@ class Replica:
                 self._program.record_close_position(runtime.executor.final_step, self._stage)
                 self._leave_job(runtime)
                 step = self._get_state_step(runtime.executor)
-                is_own_result = step == runtime.executor.final_step or step <= self._computed_step
-                self._handover.record_close(is_own_result=is_own_result)
+                self._handover.record_close(is_own_result=self._is_own_result(step))
                 release = runtime.executor.release
                 is_drained = self._has_requested_drain or bool(release and release.is_drain)
                 if not is_drained:
@@ -273,6 +273,13 @@ class Replica:
             and not runtime.executor.trainer.has_failed
         ):
             raise create_read_only_error(error) from error
+
+    def _is_own_result(self, step: int) -> bool:
+        """Return False if saved step `step` may be that of a later Replica, as after a restart."""
+        release, final_step = self._executor.release, self._executor.final_step
+        stages = release.commit.stages if release and release.commit else ()
+        is_current_stage = self._has_joined and stages[-1:] == (self._stage,) and step < final_step
+        return is_current_stage or step == final_step or step <= self._computed_step
 
     def _record_close(self, runtime: MemberRuntime) -> None:
         release, standbys = runtime.executor.release, runtime.executor.standbys
@@ -470,7 +477,7 @@ class Replica:
             if self._finished_step >= final_step:
                 executor.threads.wait_for_readers()
                 step = self._get_state_step(executor)
-                self._loops.end_loop(min(step, final_step))
+                self._loops.end_loop(step)
                 is_stopped = step < final_step or self._has_requested_stop
                 self._program.update_state(
                     finished_step=step, is_stopped=is_stopped, awaited_run_number=0
@@ -487,11 +494,21 @@ class Replica:
                 self._batches.begin_computation(command)
                 self._has_trained |= not command.is_warmup
                 self._computed_step = self._computed_step if command.is_warmup else command.step
-        self._loops.begin_step(self._unsubmitted.step, self.job_id)
+        try:
+            self._loops.begin_step(self._unsubmitted.step, self.job_id)
+        except RestartRequiredError:
+            self._leave_for_restart()
+            raise
         self._weight, self._has_parts = None, False
         single_batch = self._get_isolated_batch(self._unsubmitted)
         batches = self._batches.begin_step(accumulate=accumulate, single_batch=single_batch)
         return self._create_step(self._unsubmitted, batches)
+
+    def _leave_for_restart(self) -> None:
+        """A drain ends no run and is no fault. The last groups to leave store the saved step."""
+        self._program.update_state(needs_restart=True)
+        self.request_drain()
+        self._leave_job(self._get_runtime())
 
     @property
     def _audited_names(self) -> frozenset[str] | None:

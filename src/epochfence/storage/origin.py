@@ -29,10 +29,16 @@ class OriginIdentity(msgspec.Struct, frozen=True):
     marker_inode: int = -1
     record_inode: int | None = None
     """Changes when `rsync` replaces only the files that differ."""
+    directory_inode: int | None = None
+    """Changes in a `cp -al` backup, whose files keep their inodes. Release 0.6.0 stored none."""
 
     def has_same_files(self, stored: "OriginIdentity") -> bool:
         """Return whether at most `change_time_ns` differs, as after `chown -R`."""
-        return msgspec.structs.replace(self, change_time_ns=stored.change_time_ns) == stored
+        inode = None if stored.directory_inode is None else self.directory_inode
+        time_ns = stored.change_time_ns
+        return (
+            msgspec.structs.replace(self, change_time_ns=time_ns, directory_inode=inode) == stored
+        )
 
     def is_copy_of(self, stored: "OriginIdentity") -> bool:
         # A file system that assigns inode numbers at each mount changes both of them.
@@ -56,11 +62,12 @@ class DirectoryOrigin:
         try:
             self._stored = files.retry_read(self._read_stored_identity)
             current = files.retry_read(self._read_current_identity)
+            is_linked = files.retry_read(self._has_linked_marker)
         except OSError as error:
             raise StorageError(f"cannot read {self._directory}: {error}") from error
         self.is_copy = self._stored is not None and current.is_copy_of(self._stored)
-        self._has_other_files = self._stored is not None and not current.has_same_files(
-            self._stored
+        self._has_other_files = self._stored is not None and (
+            is_linked or not current.has_same_files(self._stored)
         )
         if self.is_copy:
             with suppress(OSError):  # A later rename may reuse the stored `record_inode`.
@@ -83,7 +90,13 @@ class DirectoryOrigin:
             inode = self._record_path.stat().st_ino if files.is_present(self._record_path) else None
         except FileNotFoundError:
             return OriginIdentity(change_time_ns=0)
-        return OriginIdentity(directory.st_ctime_ns, marker.st_mtime_ns, marker.st_ino, inode)
+        return OriginIdentity(
+            directory.st_ctime_ns, marker.st_mtime_ns, marker.st_ino, inode, directory.st_ino
+        )
+
+    def _has_linked_marker(self) -> bool:
+        """A `cp -al` from a backup may reuse the `directory_inode` of the deleted original."""
+        return files.is_present(self._marker_path) and self._marker_path.stat().st_nlink > 1
 
     def _delete_identity(self) -> None:
         self._stored = None
@@ -112,9 +125,9 @@ class DirectoryOrigin:
         """Return whether only `change_time_ns` differs, as after `chmod -R`. Raises OSError."""
         with self._lock:
             stored, current = self._stored, self._read_current_identity()
-            if stored is None or stored == current or not files.is_present(self._identity_path):
+            if stored is None or stored.change_time_ns == current.change_time_ns:
                 return False
-            return current.has_same_files(stored)
+            return files.is_present(self._identity_path) and current.has_same_files(stored)
 
     def mark_original(self) -> None:
         """Record that the directory has all writes of its group. Writes only after a change."""

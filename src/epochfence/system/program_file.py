@@ -47,6 +47,8 @@ class ProgramState(msgspec.Struct, frozen=True):
     """The end of the current `extend_deadline` block's timeout, in `time.monotonic`."""
     is_released: bool = False
     """The last Replica has raised MemberReleased."""
+    needs_restart: bool = False
+    """The last Replica has left in order, since a rollback has returned to an earlier loop."""
     standbys: tuple[str, ...] = ()
     released_process_ids: tuple[int, ...] = ()
     """Of rank 0: those of its last Replica's other ranks, if the group was released."""

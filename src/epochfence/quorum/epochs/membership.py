@@ -41,6 +41,10 @@ ARRIVAL_LIMIT_SECONDS = 5.0
 MAX_LISTED_CAUSES = 8
 
 
+def _is_drain_deferred(state: JobState, group: Group) -> bool:
+    return not group.departure.has_started and witness.is_proposal_written(state)
+
+
 def is_admissible(state: JobState, group: Group) -> bool:
     """Return whether a learner may be admitted once it is at the head."""
     if (
@@ -57,7 +61,7 @@ def is_admissible(state: JobState, group: Group) -> bool:
         and state.has_step_left(group)
         and (state.commit is None or group.stage == state.stage)
         and state.run_end.may_step(group.run.number)
-        and not group.departure.is_drain
+        and (not group.departure.is_drain or _is_drain_deferred(state, group))
         and state.declarations.is_answered(group.id)
     )
 

@@ -210,6 +210,11 @@ def _start_rollback(state: JobState, operation: JobOperation, command: RollBackJ
             send_exclusion(state, group)
 
 
+def _is_stage_repeated(state: JobState) -> bool:
+    """Restarted programs end a run by closing an earlier stage, and then open their next one."""
+    return any(group.has_closed_earlier_stage for group in state.configured_groups)
+
+
 def _confirm_operation(state: JobState, operation: JobOperation) -> None:
     assert state.job is not None and state.commit is not None
     command, job, step = operation.command, state.job, state.saved_step
@@ -221,7 +226,7 @@ def _confirm_operation(state: JobState, operation: JobOperation) -> None:
             return
         text = f"the {command} is complete: job {job.full_id} has saved step {step}"
         _end_operation(state, CommandResult(True, text))
-    elif state.run_end.has_ended:
+    elif state.run_end.has_ended and not _is_stage_repeated(state):
         text = f"the run ended before a saved step confirmed the {command}"
         _end_operation(state, CommandResult(False, text))
 

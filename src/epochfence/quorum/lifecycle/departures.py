@@ -19,6 +19,7 @@ from epochfence.quorum.lifecycle import runs
 from epochfence.quorum.replication import checkpoints, copies, transfers
 from epochfence.quorum.state import Group, JobState
 from epochfence.quorum.store.coordinator import can_store_last_step, upload_last_step
+from epochfence.quorum.store.witness import is_proposal_written
 
 DRAIN_SILENCE_SECONDS = 5.0
 RESTART_TIMEOUT_FACTOR = 10
@@ -309,6 +310,7 @@ def _find_needed_sources(state: JobState, leaving: list[Group]) -> set[Group]:
 def advance_departures(state: JobState) -> None:
     is_stalled = is_boundary_unreachable(state)
     draining = [group for group in state.groups if group.departure.is_drain]
+    draining = [] if draining and is_proposal_written(state) else draining
     is_blocked = bool(draining) and _is_blocked_by_silence(state)
     for group in draining:
         if group.has_reported and (is_stalled or not group.is_member or is_blocked):

@@ -60,6 +60,15 @@ def recover_points(state: JobState, epoch: EpochRecord, reports: Iterable[Report
     state.restore_points.set_record(_merge_records(state, records))
 
 
+def recover_reported_points(state: JobState) -> None:
+    """In a resume from an upload, the points that no remaining disk lists are lost."""
+    assert state.epoch is not None
+    records = [RestorePoints(state.epoch.job.history_key, deleted_step=NO_STEP)]
+    disks = (report.membership for report in state.recovery.reports.values())
+    records += (disk.restore_points for disk in disks if disk.has_participated)
+    state.restore_points.set_record(_merge_records(state, records))
+
+
 def synchronize_points(state: JobState, group: Group, reported: RestorePoints) -> None:
     """A group that reports after the recovery may know points that the others do not."""
     table = state.restore_points

@@ -2,6 +2,7 @@
 
 import copy
 import math
+from collections.abc import Set
 from typing import NamedTuple
 
 from epochfence.protocol.records import Snapshot, Term
@@ -38,9 +39,18 @@ class IndexView:
         self._has_write_failed = False
         """Only a write clears that error, since reads may work while writes fail."""
         self.answered_at = self.changed_at = self.retry_at = -math.inf
+        self._unsealed_base: StoreIndex | None = None
+        """The last write without a seal was to replace this version."""
+
+    @property
+    def has_lasting_seal(self) -> bool:
+        """False while a write that is unanswered or has timed out can still remove the seal."""
+        return self.index is not None and self.index.is_sealed and self.index != self._unsealed_base
 
     def start_request(self, request: AccessIndex) -> None:
         self.request = request
+        if request.index and not request.index.is_sealed:
+            self._unsealed_base = request.expected
 
     def record_result(self, result: IndexResult, now: float) -> None:
         self.request, self.answered_at, self.is_known = None, now, not result.error
@@ -124,6 +134,9 @@ class StoreState:
         """No step is saved until this term has written an unsealed index."""
         self.resumed_upload: Upload | None = None
         """The job continues from it, and its new id has no epoch yet."""
+        self.last_arrival_at = -math.inf
+        """When a group last joined those that wait for an epoch of the inactive job."""
+        self._arrived_groups: Set[int] = frozenset()
         self._seal_requested_at = -math.inf
         self._sealable_epoch: int | None = None
         self._failure_count = self._sequence_number = 0
@@ -195,6 +208,12 @@ class StoreState:
 
     def set_may_be_sealed(self, may_be_sealed: bool) -> None:
         self.may_be_sealed = may_be_sealed
+
+    def record_arrivals(self, groups: Set[int], now: float) -> None:
+        """A group that restarts counts once, until an epoch starts or all groups have left."""
+        if not groups <= self._arrived_groups:
+            self.last_arrival_at = now
+        self._arrived_groups = self._arrived_groups | groups if groups else frozenset()
 
     def start_resume(self, upload: Upload) -> None:
         self.resumed_upload = upload

@@ -248,7 +248,7 @@ def describe_unstored_step(state: JobState) -> str:
             f"saved step {snapshot.step} is only on the data directories, so keep them and repeat "
             f"the command: {cause or f'no group that held it has uploaded it to {settings.url}'}"
         )
-    if view.index.is_sealed or not settings.uses_witness:
+    if view.has_lasting_seal or not settings.uses_witness:
         return ""
     text = (
         f"saved step {snapshot.step} is uploaded to {settings.url}, but not sealed, so a resume "
@@ -276,5 +276,5 @@ def create_upload_status(state: JobState) -> UploadStatus | None:
         is_final_upload_running(state),
         _find_error(state),
         bool(state.epoch and state.epoch.job.witness),
-        bool(newest and store.view.index and store.view.index.is_sealed),
+        newest is not None and store.view.has_lasting_seal,
     )

@@ -20,6 +20,8 @@ from epochfence.recovery.head import JobHead
 
 ARRIVAL_SECONDS = 30.0
 """A sealed job waits this long after the last new report for the disks of its absent groups."""
+EXPECTED_ARRIVAL_SECONDS = 600.0
+"""The same if launchers are running the programs of all absent groups, as between two stages."""
 LAST_ATTEMPT = 1 << 30
 
 
@@ -87,7 +89,11 @@ def have_groups_arrived(state: JobState, job: JobRecord, groups: Set[int]) -> bo
     # A pool with a disk of the job starts its empty machines only after its own wait.
     recovery = state.recovery
     since = recovery.last_disk_arrival_at if recovery.has_pool_disk else recovery.last_arrival_at
-    return configured <= groups or state.has_reached(since + ARRIVAL_SECONDS)
+    if configured <= groups:
+        return True
+    is_expected = state.is_recovered and configured - groups <= state.readers.expected_groups.keys()
+    timeout_seconds = EXPECTED_ARRIVAL_SECONDS if is_expected else ARRIVAL_SECONDS
+    return state.has_reached(max(since, state.store.last_arrival_at) + timeout_seconds)
 
 
 def describe_unsealed_upload(state: JobState, upload: Upload) -> str:
@@ -155,6 +161,11 @@ def _is_job_inactive(state: JobState) -> bool:
     return bool(is_settled and state.change.causes) and not state.get_members()
 
 
+def record_arrivals(state: JobState) -> None:
+    groups = _list_arrived_groups(state) if _is_job_inactive(state) else set()
+    state.store.record_arrivals(groups, state.now)
+
+
 def find_sealed_head(state: JobState) -> Upload | None:
     """Return the upload for a recovered service whose groups are back with too few disks."""
     upload, index = find_newest_upload(state, state.epoch), state.store.view.index
@@ -176,7 +187,9 @@ def needs_new_recovery(state: JobState) -> bool:
     if any(map(state.is_at_head, state.groups)) or not has_no_disk(state, state.job):
         return False
     assert state.job is not None
-    return have_groups_arrived(state, state.job, groups)
+    # Disks that have synced only the epoch's proposal would prove it again in every recovery.
+    has_quorum = find_missing_old_quorum(state.create_quorum_view(), state.job, groups) is None
+    return not has_quorum and have_groups_arrived(state, state.job, groups)
 
 
 def locate_upload(state: JobState, learner: Group, snapshot: Snapshot) -> UploadLocation | None:

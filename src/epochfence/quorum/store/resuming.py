@@ -175,6 +175,7 @@ def _start_new_id(state: JobState, upload: Upload, known: EpochRecord | None) ->
     assert state.epoch is not None and state.commit is not None
     state.checkpoints.adopt_checkpoint(state.commit.checkpoint, needs_repair=True)
     state.history.adopt_step(None)
+    restore_points.recover_reported_points(state)
     job = resume.choose_size(state, upload, known)
     if known:
         generation = max(job.generation, known.job.generation)
@@ -204,7 +205,6 @@ def recover_from_upload(state: JobState, upload: Upload, disks: JobHead) -> None
     state.history.recover_epoch(epoch, upload.commit, [], state.now)
     state.adopt_size(epoch.job)
     state.checkpoints.record_holders(epoch.holders)
-    restore_points.recover_points(state, epoch, state.recovery.reports.values())
     _start_new_id(state, upload, disks.epoch)
 
 
@@ -225,6 +225,7 @@ def review_lost_disks(state: JobState) -> None:
     """Handle groups that return without their disks to a service that has kept running."""
     if state.store.view.index is None:
         return
+    resume.record_arrivals(state)
     if upload := resume.find_sealed_head(state):
         assert state.commit is not None
         commit = replace(state.commit, checkpoint=upload.snapshot, has_head_checkpoint=False)

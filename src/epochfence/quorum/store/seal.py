@@ -29,7 +29,7 @@ def _list_confirming_groups(state: JobState) -> list[Group]:
 def _lacks_seal(state: JobState) -> bool:
     """Return whether the job has stopped on its last saved step, and its witness is not sealed."""
     store, epoch, rollback = state.store, state.epoch, state.history.rollback
-    if not (store.final_snapshot and epoch and store.view.index) or store.view.index.is_sealed:
+    if not (store.final_snapshot and epoch and store.view.index) or store.view.has_lasting_seal:
         return False
     if not store_index.is_witness_of(state, epoch.job):
         return False

@@ -138,6 +138,16 @@ def _write_epoch(state: JobState, record: EpochRecord) -> None:
         state.change.add_cause(f"epoch {record.number} may have started")
 
 
+def is_proposal_written(state: JobState) -> bool:
+    """Return whether the index has the proposed epoch, or the request that writes it is running.
+
+    Its groups enter it before they drain, since a stop with an unresolved epoch leaves no seal.
+    """
+    proposal, view = state.change.proposal, state.store.view
+    indexes = (view.index, view.request.index if view.request else None)
+    return proposal is not None and any(each and each.epoch == proposal.record for each in indexes)
+
+
 def _needs_witness(state: JobState, proposal: Proposal) -> bool:
     """Return whether the proposal has its members' syncs, and can start only by the witness."""
     record, confirmers = proposal.record, proposal.confirmers
