@@ -314,6 +314,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A recovering or superseded service ended an added group](added-group-refused-by-stale-service.md)
 - [A released directory waits for no growth](released-directory-waits-for-no-growth.md)
 - [A repeated shrink with another minimum did not wait for the copies](repeated-shrink-does-not-wait.md)
+- [A rollback after a resume computed steps in a later loop](rollback-after-resume-used-later-loop.md)
 - [A rollback between two Replicas calls no `on_rollback`](rollback-between-replicas-unannounced.md)
 - [A rollback into an earlier loop mixed two datasets](rollback-mixed-two-loops.md)
 - [A rollback on a full disk lost the reserve](rollback-lost-reserve.md)
@@ -328,12 +329,14 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [One lost machine restarted a grown job](new-job-after-a-growth.md)
 - [The head's checkpoint before a rollback](head-backup-before-a-rollback.md)
 - [The next job at an address confirmed a shrink](shrink-confirmed-by-next-job.md)
+- [The restart after a rollback was a crash](rollback-restart-was-a-crash.md)
 - [The status attributed a forced recovery's job id to a rollback](forced-recovery-described-as-rollback.md)
 - [The status mixed two steps during a rollback](status-mixes-rollback-steps.md)
 - [The status was seconds old after a large growth was dropped](status-stale-after-dropped-growth.md)
 
 ### Ends of runs, stages and drains
 
+- [A change between two stages was discarded after a restart](stage-change-discarded-after-restart.md)
 - [A crash between two Replicas was not restarted](crash-between-replicas.md)
 - [A drain or a cordon was confirmed before its copies were restored](departure-confirmed-before-its-copies.md)
 - [A drain stalled the job without --force](drain-below-the-minimum.md)
@@ -376,6 +379,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A second Replica with another update could not resume](second-stage-could-not-resume.md)
 - [A service restart undoes a confirmed drain](service-restart-undid-a-confirmed-drain.md)
 - [A standby reported a resumed job as stopped](standby-reported-a-stop.md)
+- [A stop at the start of a resume left no seal](stop-during-resume-left-no-seal.md)
 - [A stop before step 0 kept a job from starting](stop-before-step-zero.md)
 - [A stopped Replica trained in the next run after a restart](stopped-stage-trained-after-restart.md)
 - [A weight of two pipeline stages diverged](tied-weight-of-stages-diverges.md)
@@ -384,6 +388,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [An early launcher took the previous run's end for its own](early-launcher-adopted-previous-run.md)
 - [An empty loop hid the next run from the launcher](empty-loop-hid-the-next-run.md)
 - [An exception in a drained group's cleanup gave exit code 0](drained-cleanup-error-exited-zero.md)
+- [An intact job resumed from its upload between two stages](stage-boundary-resumed-from-upload.md)
 - [An orderly stop left no seal](stop-left-no-seal.md)
 - [An orderly stop skipped its last upload](stop-skipped-last-upload.md)
 - [SIGTERM to a service in an outage of the store stalled the job](shutdown-in-an-outage-stalled-the-job.md)
@@ -531,6 +536,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A restart after a forced recovery needs another force (open)](second-force-after-a-restart.md)
 - [A restart of the service forgot a detected fork](restart-forgot-a-fork.md)
 - [A restored backup returned the abandoned history's best checkpoint](restored-backup-adopted-abandoned-best.md)
+- [A restored hard-link backup kept its job id](linked-backup-kept-its-id.md)
 - [A resume changed a backup made with `cp -al`](hard-linked-backup.md)
 - [A resumed job was killed in a first computation that had become slow](resumed-first-computation-killed.md)
 - [A rollback to step 0 and `load_export` lost state](requires-grad-not-restored.md)
@@ -557,6 +563,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Abandoned Lightning checkpoints with a metric in their name were not rotated](abandoned-checkpoints-with-a-metric-remain.md)
 - [All copies stayed on one machine](copies-stay-on-one-machine.md)
 - [An admitted old disk dropped a saved step](admitted-old-disk-dropped-a-step.md)
+- [An interrupted resume from an upload repeated its recovery forever](interrupted-upload-resume-looped.md)
 - [An old disk completed proofs](old-disk-completed-proofs.md)
 - [An old disk of one rank blocks a resume (open)](old-rank-disk-blocks-a-resume.md)
 - [An unsaved step blocks a resume](unsaved-step-blocks-a-resume.md)
@@ -580,6 +587,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [One slow disk held a stage's first step for over twice its checkpoint time](overdue-base-checkpoint-repeated.md)
 - [Recoveries waited for groups that they did not need](recoveries-waited-for-unneeded-groups.md)
 - [Replacements forked a job at step 0](replacements-forked-step-zero.md)
+- [The checkpoints of wiped disks blocked drains](lost-checkpoints-blocked-drains.md)
 - [The default retention deletes the checkpoints of an upgraded job](upgrade-default-deleted-checkpoints.md)
 - [The last checkpoint was unrecorded, or had two copies](last-checkpoint-incomplete.md)
 - [The restore point of step 0 was not repaired](first-restore-point-not-repaired.md)
