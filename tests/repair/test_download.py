@@ -130,6 +130,27 @@ def test_silent_source_does_not_prevent_the_repair(serve_results):
         assert download_results(create_results([]), [Address(*silent.getsockname()), source])
 
 
+@pytest.mark.parametrize("relayed_ranges", [None, QUARTERS[:1]])
+def test_late_inventory_is_used_if_no_other_suffices(serve_results, monkeypatch, relayed_ranges):
+    """The only source is connected to once the round's first wait has expired."""
+    monkeypatch.setattr(download, "INVENTORY_TIMEOUT_SECONDS", 0)
+    monkeypatch.setattr(download, "SILENCE_TIMEOUT_SECONDS", 60)
+    sources = {0: serve_results(create_results([*QUARTERS, WITHHELD]))}
+    repair = ResultDownload(create_results([]), sources, TOKEN, relayed_ranges)
+    has_expired = threading.Event()
+    wait_for, connect_source = repair._condition.wait_for, repair._connect_source
+
+    def wait_and_record(predicate, timeout=None):
+        result = wait_for(predicate, timeout)
+        has_expired.set()
+        return result
+
+    repair._condition.wait_for = wait_and_record
+    repair._connect_source = lambda address: has_expired.wait(60) and connect_source(address)
+    assert repair.complete_results()
+    assert not repair.is_result_lost
+
+
 def test_request_to_a_stopped_source_is_repeated_before_its_timeout(serve_results, monkeypatch):
     """The second source answers only once the first has stopped with an open request."""
     monkeypatch.setattr(download, "SILENCE_TIMEOUT_SECONDS", 60)

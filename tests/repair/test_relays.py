@@ -7,7 +7,6 @@ from contextlib import closing
 import numpy as np
 import pytest
 from collective.cluster import Cluster, Round, wait_until
-from jobs.known_issues import check_promise, mark_known_issue
 
 from epochfence.collective import Topology, Tuning, collective
 from epochfence.collective.send_queue import Priority, SendQueue
@@ -20,7 +19,7 @@ SIZE, LOST_GROUP = 30_000, 4
 @pytest.fixture
 def repair_reduce(serve_results, monkeypatch):
     monkeypatch.setattr(collective, "MAX_FULL_REPAIR_GROUPS", 0)
-    # All members share one interpreter, and a late inventory would count as a lost result.
+    # All members share one interpreter, so their inventories can be late.
     monkeypatch.setattr("epochfence.repair.download.INVENTORY_TIMEOUT_SECONDS", 60)
     add_frame = SendQueue.add_frame
 
@@ -78,7 +77,6 @@ def test_column_of_the_lost_group_reports_its_uncopied_results(repair_reduce):
     assert [group for group, download in downloads.items() if download.is_result_lost] == [1, 7]
 
 
-@mark_known_issue("an inventory that exceeds its timeout counts as empty")
 def test_late_inventory_is_no_lost_result(repair_reduce, monkeypatch):
     timeout = INVENTORY_TIMEOUT_SECONDS
     monkeypatch.setattr("epochfence.repair.download.INVENTORY_TIMEOUT_SECONDS", timeout)
@@ -91,4 +89,4 @@ def test_late_inventory_is_no_lost_result(repair_reduce, monkeypatch):
     monkeypatch.setattr(ResultDownload, "_connect_source", connect_late)
     _, downloads = repair_reduce(9, copy_count=2)
     has_ended.set()
-    check_promise(not any(download.is_result_lost for download in downloads.values()))
+    assert not any(download.is_result_lost for download in downloads.values())

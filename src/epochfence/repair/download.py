@@ -18,10 +18,17 @@ from xxhash import xxh3_64_intdigest
 from epochfence.errors import ProtocolError, RefusedError
 from epochfence.protocol.records import Address
 from epochfence.repair.coverage import Coverage, Span
-from epochfence.repair.server import Inventory, ResultRequest, Results, shorten_retransmissions
+from epochfence.repair.server import (
+    MAX_REQUEST_BYTES,
+    Inventory,
+    ResultRequest,
+    Results,
+    shorten_retransmissions,
+)
 from epochfence.state.memory import Array
 from epochfence.transport.blocking import receive_frame, send_frame, set_kernel_timeouts, shut_down
 from epochfence.transport.credentials import Token
+from epochfence.transport.framing import MAX_FRAME_BYTES
 from epochfence.transport.handshake import Channel
 from epochfence.transport.sockets import connect_blocking
 from epochfence.transport.stream import receive_buffers
@@ -32,11 +39,11 @@ ROUND_INTERVAL_SECONDS, RELAY_TIMEOUT_SECONDS = 0.03, 1.0
 FIRST_CHALLENGE_TIMEOUT_SECONDS = 0.3
 """A full queue may drop a segment of the TCP handshake, which TCP repeats only after 1 s."""
 INVENTORY_TIMEOUT_SECONDS = 1.0
+"""After this time, a round starts without the missing inventories if the others suffice."""
 LATE_INVENTORY_SECONDS = 0.05
 """Once the answers cover the update, a source that may have failed too is awaited this long."""
 SILENCE_TIMEOUT_SECONDS = 2
 RECEIVING_SECONDS = 0.6
-MAX_INVENTORY_BYTES = 16 << 20
 MIN_REQUEST_BYTES = 96 << 10
 REQUESTS_PER_SOURCE = 32
 """Small requests let fast sources do the work of slow ones, and keep the links' queues short."""
@@ -149,12 +156,19 @@ class ResultDownload:
             def has_all_answers() -> bool:
                 return self._results is None or not current.unanswered_count
 
+            def can_start() -> bool:
+                has_relayed = all(map(current.offered.has_span, self._relayed_spans))
+                return current.offered.is_complete or (self._is_relaying and has_relayed)
+
             wait_for = self._condition.wait_for
             wait_for(
                 lambda: has_all_answers() or current.offered.is_complete, INVENTORY_TIMEOUT_SECONDS
             )
-            self.is_result_lost = not all(map(current.offered.has_span, self._relayed_spans))
-            if current.offered.is_complete or (self._is_relaying and not self.is_result_lost):
+            wait_for(lambda: has_all_answers() or can_start(), SILENCE_TIMEOUT_SECONDS)
+            self.is_result_lost = self._is_relaying and not (
+                can_start() or current.unanswered_count
+            )
+            if can_start():
                 wait_for(has_all_answers, LATE_INVENTORY_SECONDS)
                 current.is_started, current.started_at = True, time.monotonic()
                 self._condition.notify_all()
@@ -197,7 +211,7 @@ class ResultDownload:
             set_kernel_timeouts(connection, SILENCE_TIMEOUT_SECONDS, SILENCE_TIMEOUT_SECONDS)
             shorten_retransmissions(connection)
             send_frame(connection, ResultRequest(self._key))
-            spans = receive_frame(connection, Inventory, MAX_INVENTORY_BYTES).spans
+            spans = receive_frame(connection, Inventory, MAX_FRAME_BYTES).spans
             if not all(map(current.offered.is_valid, spans)):
                 raise ProtocolError("an inventory has a result outside the update")
             has_answered = True
@@ -283,7 +297,7 @@ class ResultDownload:
             while len(open_requests) < MAX_OPEN_REQUEST_COUNT and (
                 request := self._claim_spans(current, remaining, min_bytes)
             ):
-                send_frame(connection, ResultRequest(self._key, tuple(request)))
+                send_frame(connection, ResultRequest(self._key, tuple(request)), MAX_REQUEST_BYTES)
                 open_requests.append(request)
             if not open_requests:
                 return
