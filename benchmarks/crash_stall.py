@@ -25,7 +25,6 @@ from pathlib import Path
 import limited_links
 import numpy as np
 
-LAYER_COUNT = 24
 TIMEOUT_SECONDS = 180
 STEADY_STEP_COUNT = 4
 QUEUE_MS = 60
@@ -48,10 +47,11 @@ def run_member(arguments):
     group, rank = int(os.environ["EPOCHFENCE_GROUP"]), int(os.environ["EPOCHFENCE_RANK"])
     while (directory / f"stay-down-{group}").exists():
         time.sleep(0.05)
-    pattern = np.arange(int(arguments.mib * 2**18) // LAYER_COUNT, dtype=np.float32) % 251 + 1
+    layer_count = arguments.layers
+    pattern = np.arange(int(arguments.mib * 2**18) // layer_count, dtype=np.float32) % 251 + 1
     if arguments.compression:
         pattern += 1000  # The quantization error is a share of the largest element.
-    state = {f"layer{index}": np.zeros_like(pattern) for index in range(LAYER_COUNT)}
+    state = {f"layer{index}": np.zeros_like(pattern) for index in range(layer_count)}
     applied, phase_times = {}, defaultdict(dict)
 
     def apply_update(state, gradients, step_index):
@@ -96,7 +96,7 @@ def run_member(arguments):
                 replica.set_gradient_weight(get_weight(step.batch_index, arguments))
             gradient = pattern * get_factor(step.batch_index)
             for index, name in enumerate(reversed(state), 1):
-                ready_at = started_at + arguments.backward_seconds * index / LAYER_COUNT
+                ready_at = started_at + arguments.backward_seconds * index / layer_count
                 time.sleep(max(0.0, ready_at - time.monotonic()))
                 replica.submit_partial_gradients({name: gradient})
             phase_times[step.index]["computed"] = time.monotonic()
@@ -198,6 +198,7 @@ def create_parser(description):
     parser.add_argument("--groups", type=int, default=8)
     parser.add_argument("--group-size", type=int, default=1, help="the ranks share a link")
     parser.add_argument("--mib", type=float, default=24, help="of each rank's gradient")
+    parser.add_argument("--layers", type=int, default=24, help="the tensors of the gradient")
     parser.add_argument("--link-mbit", type=float, default=200)
     parser.add_argument("--slow-groups", type=int, nargs="*", default=[])
     parser.add_argument(

@@ -26,7 +26,7 @@ def compute_limit(arguments):
     gradient_bytes = arguments.group_size * arguments.mib * 2**20
     rate = limited_links.get_payload_rate(arguments.link_mbit)
     transfer_seconds = 2 * (1 - 1 / arguments.groups) * gradient_bytes / rate
-    backward_seconds, layer_count = arguments.backward_seconds, crash_stall.LAYER_COUNT
+    backward_seconds, layer_count = arguments.backward_seconds, arguments.layers
     return arguments.forward_seconds + max(
         backward_seconds / layer_count + transfer_seconds,
         arguments.late_seconds + backward_seconds + transfer_seconds / layer_count,
