@@ -11,7 +11,7 @@ from xxhash import xxh3_64_intdigest
 
 from epochfence.collective import Topology, Tuning
 from epochfence.collective.connection import PayloadState, PeerConnection
-from epochfence.collective.frames import Header, Kind, encode_header
+from epochfence.collective.frames import MAX_PAYLOAD_BYTES, Header, Kind, encode_header
 from epochfence.collective.link import Link
 from epochfence.collective.pacing import ReceiveMeter, compute_flow_limits
 from epochfence.errors import ProtocolError
@@ -49,6 +49,12 @@ def transfer_frame(sender, receiver):
         if header and (state := receiver.read_payload(header)) is not PayloadState.PARTIAL:
             return state
     raise TimeoutError
+
+
+def test_oversized_frame_is_not_started(connections):
+    with pytest.raises(AssertionError, match="exceeds the limit"):
+        connections[0].start_frame(b"", memoryview(bytes(MAX_PAYLOAD_BYTES + 1)))
+    assert not connections[0].unsent
 
 
 @pytest.mark.parametrize("write_count", [0, 1, 3])

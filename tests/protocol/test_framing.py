@@ -4,6 +4,7 @@ import zlib
 from contextlib import suppress
 from itertools import pairwise
 from typing import Any, get_args
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -15,6 +16,8 @@ from protocol.raw_frames import encode_header, encode_payload
 from epochfence.errors import ProtocolError
 from epochfence.protocol.rank_messages import RankCommand, RankReply
 from epochfence.protocol.service_messages import FromService, GetStatus, ToService
+from epochfence.transport.blocking import send_frame
+from epochfence.transport.connection import Connection
 from epochfence.transport.framing import (
     HEADER,
     MAX_FRAME_BYTES,
@@ -112,6 +115,29 @@ def test_mutated_payload_with_valid_crc_raises_only_protocol_error(message_type,
 def test_oversized_frame_raises_before_its_payload_arrives(length):
     with pytest.raises(ProtocolError, match=f"{length} exceeds the limit {MAX_FRAME_BYTES}"):
         parse_stream(ToService, encode_header(length, zlib.crc32(b"")))
+
+
+@pytest.mark.parametrize("limit", [100, MAX_FRAME_BYTES])
+def test_blocking_sender_refuses_an_oversized_frame(limit, caplog):
+    assert len(create_frame(bytes(limit), 0, limit)) == HEADER.size + limit
+    with pytest.raises(ProtocolError, match=f"the limit is {limit}"):
+        send_frame(connection := Mock(), bytes(limit), limit)
+    assert not connection.mock_calls
+    assert f"the limit is {limit}" in caplog.text
+
+
+@pytest.mark.parametrize("is_broadcast", [False, True])
+def test_control_connection_closes_instead_of_sending_an_oversized_frame(is_broadcast, caplog):
+    connections = [Connection(ToService, Mock(), Mock()) for _ in range(2)]
+    transports, message = [Mock(), Mock()], bytes(MAX_FRAME_BYTES)
+    for connection, transport in zip(connections, transports, strict=True):
+        connection._transport = transport
+        if not is_broadcast:
+            connection.send_message(message)
+    if is_broadcast:
+        Connection.broadcast_messages(connections, [message])
+    assert [[call[0] for call in each.mock_calls] for each in transports] == [["close"]] * 2
+    assert f"the limit is {MAX_FRAME_BYTES}" in caplog.text
 
 
 STATUS_WITH_EXTRA_FIELD = b"\x82\xa4type\xa9GetStatus\xa1x"

@@ -6,6 +6,7 @@ from enum import Enum, auto
 
 from epochfence.collective.frames import (
     HEADER_BYTES,
+    MAX_PAYLOAD_BYTES,
     Header,
     Marker,
     decode_header,
@@ -192,6 +193,9 @@ class PeerConnection:
 
     def start_frame(self, header: bytes, payload: memoryview) -> None:
         """`header` must state the current `fragment_bytes`."""
+        assert len(payload) <= MAX_PAYLOAD_BYTES, (
+            f"a frame of {len(payload)} bytes exceeds the limit {MAX_PAYLOAD_BYTES}"
+        )
         self.has_unsent_payload = True
         self._queue_fragment(header, payload, self.fragment_bytes or len(payload))
 

@@ -11,6 +11,7 @@ from contextlib import ExitStack
 from epochfence.errors import ProtocolError, RefusedError
 from epochfence.healing.messages import (
     INTACT_TRAILER,
+    MAX_REQUEST_BYTES,
     OVERWRITTEN_TRAILER,
     SMALL_REQUEST_BYTES,
     Request,
@@ -192,7 +193,7 @@ class Exchange:
                     raise InterruptedError("the request was cancelled")
                 self._connection = connection
             send_time = time.monotonic()
-            send_frame(connection, self.request)
+            send_frame(connection, self.request, MAX_REQUEST_BYTES)
             self.response = receive_frame(connection, Response, MAX_FRAME_BYTES)
             self.latency_seconds = time.monotonic() - send_time
             for length in self.response.manifest_lengths:

@@ -4,7 +4,13 @@ import socket
 import struct
 
 from epochfence.errors import ProtocolError
-from epochfence.transport.framing import HEADER, FrameParser, MessageT, encode_frame
+from epochfence.transport.framing import (
+    HEADER,
+    MAX_FRAME_BYTES,
+    FrameParser,
+    MessageT,
+    encode_frame,
+)
 from epochfence.transport.stream import receive_exactly, send_bytes
 
 
@@ -20,8 +26,8 @@ def set_kernel_timeouts(connection: socket.socket, receive_seconds: int, send_se
     set_kernel_timeout(connection, socket.SO_SNDTIMEO, send_seconds)
 
 
-def send_frame(connection: socket.socket, message: object) -> None:
-    send_bytes(connection, encode_frame(message))
+def send_frame(connection: socket.socket, message: object, limit: int = MAX_FRAME_BYTES) -> None:
+    send_bytes(connection, encode_frame(message, limit))
 
 
 def receive_frame(connection: socket.socket, record_type: type[MessageT], limit: int) -> MessageT:

@@ -173,7 +173,12 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
             transport.write(self._encryptor.encrypt_bytes(frames) if self._encryptor else frames)
 
     def send_message(self, message: object) -> None:
-        frame = create_frame(encode_payload(message), self._sequence)
+        """Closes the connection if the frame exceeds the limit, as its receiver would."""
+        try:
+            frame = create_frame(encode_payload(message), self._sequence)
+        except ProtocolError:
+            self.close()
+            return
         self._sequence += 1
         self._write_frames(frame)
 
@@ -187,8 +192,13 @@ class Connection(asyncio.Protocol, Generic[MessageT]):
         for connection in connections:
             # The connections of a broadcast mostly have equal sequence numbers.
             if connection._sequence != sequence:
+                try:
+                    numbers = itertools.count(connection._sequence)
+                    frames = b"".join(map(create_frame, payloads, numbers))
+                except ProtocolError:
+                    connection.close()
+                    continue
                 sequence = connection._sequence
-                frames = b"".join(map(create_frame, payloads, itertools.count(sequence)))
             connection._sequence = sequence + len(payloads)
             connection._write_frames(frames)
 

@@ -5,6 +5,7 @@ Sequence numbers count from 1 and expose duplicated or lost frames. 0 marks a fr
 repetition is harmless.
 """
 
+import logging
 import struct
 from collections.abc import Iterator
 from functools import cache
@@ -15,6 +16,7 @@ import msgspec
 
 from epochfence.errors import ProtocolError
 
+logger = logging.getLogger(__name__)
 MAX_FRAME_BYTES = 16 << 20
 HEADER = struct.Struct("<IIQI")
 _FIELDS = struct.Struct("<IIQ")
@@ -25,13 +27,19 @@ MessageT = TypeVar("MessageT")
 encode_payload = msgspec.msgpack.Encoder().encode
 
 
-def create_frame(payload: bytes, sequence: int) -> bytes:
+def create_frame(payload: bytes, sequence: int, limit: int = MAX_FRAME_BYTES) -> bytes:
+    """Raises ProtocolError if `payload` exceeds `limit`, which is that of the receiver."""
+    if len(payload) > limit:
+        reason = f"cannot send a frame of {len(payload)} bytes, since the limit is {limit}"
+        # The callers treat the exception as a lost connection, which they do not report.
+        logger.error(reason, stack_info=True)
+        raise ProtocolError(reason)
     fields = _FIELDS.pack(len(payload), crc32(payload), sequence)
     return fields + crc32(fields).to_bytes(4, "little") + payload
 
 
-def encode_frame(message: object) -> bytes:
-    return create_frame(encode_payload(message), 0)
+def encode_frame(message: object, limit: int = MAX_FRAME_BYTES) -> bytes:
+    return create_frame(encode_payload(message), 0, limit)
 
 
 @cache

@@ -51,7 +51,7 @@ def fetch_response(
         with connect_blocking(address, Channel.SAMPLES, token, TIMEOUT_SECONDS) as connection:
             set_kernel_timeouts(connection, TIMEOUT_SECONDS, TIMEOUT_SECONDS)
             while True:
-                send_frame(connection, request)
+                send_frame(connection, request, MAX_FRAME_BYTES)
                 response = receive_frame(connection, SampleResponse, MAX_FRAME_BYTES)
                 is_overdue = time.monotonic() > deadline
                 if not response.is_pending or is_overdue or cancelled.wait(POLL_SECONDS):
@@ -81,7 +81,7 @@ class SampleServer:
             response = SampleResponse(is_pending=True)
             while response.is_pending:
                 request = receive_frame(connection, SampleRequest, MAX_FRAME_BYTES)
-                send_frame(connection, response := self._answer_request(request))
+                send_frame(connection, response := self._answer_request(request), MAX_FRAME_BYTES)
         except OSError as error:
             logger.debug("closing a sample connection: %r", error)
         finally:
