@@ -1,5 +1,7 @@
 """Neither the loader's seeds nor its options make stateful streams repeat or skip samples."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 import torch
@@ -104,6 +106,82 @@ def test_streams_keep_independent_random_numbers(create_stream):
     loader = create_loader(create_stream, 4, stream_count=3)
     numbers = [number for index in range(6) for number in loader.load_batch(index)[1][1:].tolist()]
     assert len(set(numbers)) == len(numbers)
+
+
+class AugmentedShard(CountingStream):
+    """Reads a fixed shard, and passes each row and its private generator to `augment`."""
+
+    def __init__(self, augment, is_attribute, index, count):
+        super().__init__(index, count)
+        self._augment, self._generator = augment, torch.Generator()
+        if is_attribute:
+            self.generator = self._generator
+        else:
+            self._generator.manual_seed(int(torch.randint(1 << 31, ())))
+
+    def __iter__(self):
+        while self.position < SAMPLE_COUNT // self.count:
+            self.position += 1
+            yield self._augment(self.index + self.count * (self.position - 1), self._generator)
+
+    def state_dict(self):
+        return {"position": self.position, "generator": self._generator.get_state()}
+
+    def load_state_dict(self, state):
+        self.position = state["position"]
+        self._generator.set_state(state["generator"])
+
+
+TOKENS = torch.randint(1, 50, (SAMPLE_COUNT, 64), generator=torch.Generator().manual_seed(0))
+
+
+def add_noise_to_row(row, generator):
+    return row, torch.rand(2, generator=generator)
+
+
+def add_noise_to_labeled_image(row, generator):
+    return TOKENS[row, 0] % 10, torch.rand(8, 8, generator=generator)
+
+
+def mask_tokens(row, generator):
+    mask = torch.rand(64, generator=generator) > 0.15
+    return {"tokens": TOKENS[row] * mask}, mask
+
+
+@pytest.mark.parametrize("is_attribute", [False, True])
+@pytest.mark.parametrize("augment", [add_noise_to_row, add_noise_to_labeled_image, mask_tokens])
+def test_fixed_shards_draw_their_own_noise_without_a_declaration(augment, is_attribute):
+    create_stream = partial(AugmentedShard, augment, is_attribute)
+    loader = create_loader(create_stream, BATCH_SIZE, stream_count=STREAM_COUNT)
+    noise = torch.cat([loader.load_batch(index)[1] for index in range(2 * STREAM_COUNT)])
+    assert len(noise.unique(dim=0)) == len(noise)
+
+
+class NumberedShard(ConstructorShard):
+    """Its items look like those of `add_noise_to_row`."""
+
+    def __iter__(self):
+        return ((self.index + self.count * self.position, row) for row in super().__iter__())
+
+
+def draw_row(generator):
+    """As in a partition that is drawn item by item."""
+    return torch.randint(SAMPLE_COUNT, (), generator=generator)
+
+
+@pytest.mark.parametrize(
+    "create_stream",
+    [
+        NumberedShard,
+        partial(AugmentedShard, lambda i, g: (i % STREAM_COUNT, draw_row(g)), True),
+        partial(AugmentedShard, lambda i, g: (i // STREAM_COUNT, draw_row(g) + i % 4), True),
+        partial(AugmentedShard, lambda i, g: TOKENS[draw_row(g) - i % STREAM_COUNT], True),
+    ],
+    ids=["numbered", "tag", "position", "tokens"],
+)
+def test_seeded_samples_are_not_taken_for_noise(create_stream):
+    with pytest.raises(ConfigurationError, match="set the attribute has_common_seed"):
+        create_loader(create_stream, BATCH_SIZE, stream_count=STREAM_COUNT)
 
 
 class SampledSource(CountingStream):

@@ -98,6 +98,9 @@ class StreamReader:
     def find_cursor(self, part_index: int) -> Cursor | None:
         return max((c for c in self._cursors if c.part_index <= part_index), default=None)
 
+    def get_stream_state(self) -> Any:
+        return self._stream.state_dict()
+
     def create_stream(self, pass_index: int) -> Any:
         self._handler.seed_generators(derive_seed("create", self._pass_seed, pass_index))
         stream = self._settings.create_stream(self._index, self._settings.stream_count)

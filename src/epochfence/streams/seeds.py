@@ -8,6 +8,7 @@ from collections import Counter
 from dataclasses import replace
 
 from epochfence.errors import ConfigurationError
+from epochfence.streams.noise import is_only_noise_seeded
 from epochfence.streams.reader import TRIAL_PART_COUNT, StreamReader, StreamSettings
 
 SEED_PROBE_STREAM_COUNT = 2
@@ -41,10 +42,11 @@ def _find_shared_generators(settings: StreamSettings) -> dict[tuple[int, int], i
 def _is_order_seeded(settings: StreamSettings) -> bool:
     """The first item is ignored, since mere noise in it also depends on the common seed."""
     other = replace(settings, common_seed=settings.seed + 1)
-    return any(
+    is_seeded = any(
         len({_digest_items(each, index, TRIAL_PART_COUNT)[1:] for each in (settings, other)}) > 1
         for index in range(SEED_PROBE_STREAM_COUNT)
     )
+    return is_seeded and not is_only_noise_seeded(settings, other)
 
 
 def _has_equal_streams(settings: StreamSettings) -> bool:
