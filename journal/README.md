@@ -129,6 +129,10 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A changed attribute, mode, counter or generator was lost in a fault](stale-module-attributes.md)
 - [A model that was saved before a `break` was one step old](break-saved-previous-model.md)
 - [A restart before a statistic's first read was refused](statistic-refused-before-its-first-read.md)
+- [A step hook's probe copied an unrelated global](probe-copied-unrelated-global.md)
+- [Fixed shards that draw noise were refused](noisy-shards-were-refused.md)
+- [The observing property crashed programs](observing-property-crashed-programs.md)
+- [The record of attributes named unchanged layers](attribute-record-named-unchanged-layers.md)
 - [Trials after stale reads](stale-read-trials.md)
 - [The corpus of module attributes, on real jobs](corpus-of-module-attributes.md)
 - [A hook or an optimizer saved steps that no replay could repeat](unreplayable-updates.md)

@@ -16,7 +16,7 @@ The reads are `use_saved_state`, `wait_for_saved_step`, `state_dict()`, pickling
 | Always submit, and test in two later warm-ups. | The refusal would follow the first wrong step of a restarted process. |
 | Predict periodic reads, and run their trials first. | An unguarded `if step.index == 1000: break` would then leave in the warm-up, and lose the step. |
 
-**Cost.** A value that affects only isolated steps, and only from its third such read on, is no longer refused. A restart already trusted such a value. A periodic log costs one further computation instead of two.
+**Cost.** A value that affects only isolated steps, and only from its third such read on, is no longer refused. A restart already trusted such a value. A review found no further option: the step must either wait for its trial or be saved untested. `test_counter_with_a_threshold_that_isolated_steps_read_is_refused` is its expected failure. A periodic log costs one further computation instead of two.
 
 **Open.** A program that copies `parameters()` itself and leaves is not refused. Without a `break`, the code after such a step still runs twice, first on step N - 1; its expected failure stays.
 

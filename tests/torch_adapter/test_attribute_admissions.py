@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import torch
-from jobs.known_issues import BrokenPromiseError, parametrize_trigger
+from jobs.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from torch import nn
 
 from epochfence.errors import ConfigurationError
@@ -337,6 +337,21 @@ def test_counter_that_only_some_steps_use_is_refused_at_its_first_read(create_pr
     assert actual == compute_plain_gradients(scale_periodically, [0] * 5)
 
 
+@parametrize_trigger("threshold", 4, 7, "a third isolated read gets no trial")
+def test_counter_with_a_threshold_that_isolated_steps_read_is_refused(create_process, threshold):
+    def scale_periodically(process, index, _):
+        process.model.count += 1
+        process.model.scale = 1.0 + (index % 3 == 0 and process.model.count > threshold)
+
+    actual = []
+    with suppress(ConfigurationError):
+        process = create_process(values := {}, scale_periodically)
+        actual.extend(map(process.compute_step, range(1, 11)))
+        actual.extend(map(create_process(values, scale_periodically).compute_step, (11, 12)))
+    expected = compute_plain_gradients(scale_periodically, [0] * 12)
+    check_promise(actual == expected[: len(actual)], actual)
+
+
 def assign_diagnostic(process, index, _):
     if index % 5 == 0:
         process.model.norm = index / 2
@@ -538,6 +553,13 @@ def test_record_covers_the_attributes_of_any_number_of_modules(format_name):
     names = dict.fromkeys(map(format_name, range(5000)))
     statuses = {f"{name}.table": "passed" for name in names} | {f"{format_name(7)}.scale": ""}
     assert statuses.items() <= decode_statuses(statuses, names).items()
+
+
+def test_record_of_many_layers_names_no_unchanged_layer():
+    children = [f"experts.{index}.{name}" for index in range(64) for name in ("up", "down")]
+    names = [f"model.layers.{index}.{child}" for index in range(96) for child in children]
+    statuses = {f"{name}.training": "=false" for name in names[: 72 * len(children) + 5]}
+    assert decode_statuses(statuses, set(names)) == statuses
 
 
 def test_record_omits_the_values_that_do_not_fit():

@@ -17,6 +17,7 @@ import pytest
 import torch
 from jobs.known_issues import BrokenPromiseError, check_promise, mark_known_issue
 from torch import nn
+from torch.utils.checkpoint import checkpoint
 from torch_adapter.test_differential import Program
 from torch_adapter.test_module_attributes import ScaledProgram
 
@@ -24,6 +25,7 @@ from epochfence.errors import ConfigurationError
 from epochfence.testing.cluster import Cluster
 from epochfence.torch import Replica
 from epochfence.torch.checks import step_trials
+from epochfence.torch.checks.attribute_record import decode_record
 
 
 def assert_plain_result(actual, create_program, final_step):
@@ -658,6 +660,61 @@ def test_compiled_layers_share_their_graphs_with_watched_attributes(tmp_path):
                 program.model[5].scale = 0.5
             replica.backward(program.model(torch.ones(2, requires_grad=True) * 1).sum())
             replica.submit_gradients()
+
+
+class GainBlock(nn.Linear):
+    gain = 1.0
+
+    def forward(self, inputs):
+        return super().forward(inputs) * self.gain
+
+
+def test_class_keeps_its_default_of_a_watched_attribute(tmp_path):
+    program = Program()
+    program.model = GainBlock(2, 2)
+    program.optimizer = torch.optim.SGD(program.model.parameters())
+    with open_replica(tmp_path, program) as replica:
+        for step in replica.iter_steps(4):
+            program.model.gain = program.model.norm = GainBlock.gain * step.index
+            assert program.model.gain == step.index and not hasattr(GainBlock, "norm")
+            replica.backward(program.model(torch.ones(2)).sum())
+            replica.submit_gradients()
+
+
+@pytest.mark.parametrize("has_stale_read", [False, True])
+def test_read_inside_a_compiled_checkpoint_is_observed(tmp_path, has_stale_read):
+    def compute_loss(inputs):
+        return checkpoint(program.model, inputs, use_reentrant=False).sum()
+
+    torch.compiler.reset()
+    program, forward = Program(), torch.compile(compute_loss, backend="aot_eager", fullgraph=True)
+    program.model = GainBlock(2, 2)
+    program.optimizer = torch.optim.SGD(program.model.parameters())
+    refusal = pytest.raises(ConfigurationError, match=r"model\.gain, which.* step 5 reads it")
+    with refusal if has_stale_read else nullcontext(), open_replica(tmp_path, program) as job:
+        for step in job.iter_steps(5):
+            if step.index == 1 or (has_stale_read and step.index < 5):
+                program.model.gain = 0.5 if step.index == 1 else 0.25
+            job.backward(forward(torch.ones(2)))
+            job.submit_gradients()
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit.script.* is deprecated")
+def test_module_with_a_watched_mode_can_be_scripted(tmp_path):
+    model = (program := ChangedMode()).model
+    with open_replica(tmp_path, program) as replica:
+        for step in replica.iter_steps(5):
+            model.train()
+            replica.backward(model(torch.ones(3)).sum() + model.offset.sum())
+            replica.submit_gradients()
+            if not step.is_warmup:
+                with replica.use_saved_state():
+                    assert torch.jit.script(model[2].eval())(torch.ones(2)).equal(torch.ones(2))
+    assert "__overloads__" not in str(decode_record(read_record(replica), None, ["model.2"]))
+
+
+def read_record(replica):
+    return replica._state.auxiliary.program_values.get("module_attributes", "")
 
 
 class ChangedVariable(Program):

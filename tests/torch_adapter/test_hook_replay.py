@@ -21,6 +21,8 @@ from torch_adapter.test_replica import cluster  # noqa: F401
 from epochfence.errors import ConfigurationError
 from epochfence.rank.state_worker import StateWorker
 from epochfence.torch import Replica
+from epochfence.torch.checks.update_variables import _find_variables
+from epochfence.torch.checks.variables import SavedObjects
 
 
 class InjectedCrashError(Exception):
@@ -256,3 +258,20 @@ def test_probe_changes_nothing_that_other_processes_and_threads_use(tmp_path):
     # Each update has a probe with the initial value, and two applications.
     assert observations == [(value, True, i) for i in (1, 2) for value in (0, i, i)]
     assert shared.value == 2
+
+
+@pytest.mark.parametrize(
+    ("expression", "is_recorded"),
+    [
+        ("weight.data.clamp_(-1, 1), state['data']", False),
+        ("[data for _ in state]", True),
+        ("globals()['data']", True),
+        ("sys.modules[__name__].data", True),
+    ],
+)
+def test_only_a_global_that_a_hook_may_use_is_copied(expression, is_recorded):
+    model, namespace = torch.nn.Linear(1, 1), {"__name__": __name__, "data": torch.ones(3)}
+    optimizer = torch.optim.SGD(model.parameters())
+    optimizer.register_step_post_hook(eval(f"lambda *_: ({expression})", namespace))
+    variables = _find_variables(model, {optimizer: ()}, SavedObjects(model.parameters()))
+    assert any(variable.name == "data" for variable in variables) == is_recorded

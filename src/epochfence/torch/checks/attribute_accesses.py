@@ -66,6 +66,22 @@ def _record_assignment(accesses: dict[str, str], key: str) -> None:
         accesses[key] = ASSIGNED
 
 
+def _record_read(accesses: dict[str, str], key: str) -> None:
+    accesses[key] = READ
+
+
+class _PropertyWithDefault(property):
+    """A read through the class, as of `Block.gain`, still gives the class's own value."""
+
+    def __get__(self, module: Any, owner: type | None = None) -> Any:
+        assert self.fget is not None
+        if module is not None:
+            return self.fget(module)
+        if (default := vars(self.fget)["default"]) is _MISSING:
+            raise AttributeError(f"{owner!r} has no attribute {vars(self.fget)['key']!r}")
+        return default.__get__(None, owner) if hasattr(default, "__get__") else default
+
+
 class _ObservingProperty:
     """The methods of the class-level property for `key`, which all instances of a class share."""
 
@@ -76,6 +92,8 @@ class _ObservingProperty:
 
     def _record_load(self, module: nn.Module, accesses: dict[str, str]) -> None:
         frame, key = sys._getframe(2), self.key
+        if frame.f_code is _PropertyWithDefault.__get__.__code__:
+            frame = sys._getframe(3)
         (access, offsets), previous = _classify_access(frame.f_code, frame.f_lasti), accesses[key]
         if previous == _OVERWRITING:
             is_argument = _is_executing(*self._statements.get(id(module), (frame.f_code, offsets)))
@@ -97,7 +115,10 @@ class _ObservingProperty:
                 if not torch.compiler.is_compiling():
                     self._record_load(module, accesses)
                 elif accesses[key] != _OVERWRITING:
-                    accesses[key] = READ
+                    # Dynamo otherwise rejects the record inside `checkpoint` or `cond`.
+                    torch._dynamo.utils._disable_side_effect_safety_checks_for_current_subtracer(
+                        _record_read, accesses, key
+                    )
             if key in entries:
                 return entries[key]
             if default is _MISSING:
@@ -114,8 +135,9 @@ class _ObservingProperty:
             if module.__dict__.pop(key, _MISSING) is _MISSING:
                 raise AttributeError(key)
 
-        vars(read_attribute)["default"] = default
-        return property(read_attribute, write_attribute, delete_attribute)
+        vars(read_attribute).update(default=default, key=key)
+        torch.jit.unused(read_attribute)  # TorchScript would compile the property.
+        return _PropertyWithDefault(read_attribute, write_attribute, delete_attribute)
 
 
 def _find_class_attribute(module_type: type, key: str) -> Any:

@@ -50,6 +50,7 @@ _IGNORED_KEYS = frozenset(
     {"_parameters", "_buffers", "_modules", "_non_persistent_buffers_set", ACCESSES_KEY}
     | {"_state_dict_pre_hooks", "_load_state_dict_pre_hooks"}  # FSDP2 registers them lazily.
     | {"_is_full_backward_hook", "_current_fx_name", "_output_capturing_hooks_installed"}
+    | {"__overloads__"}  # `torch.jit.script` assigns it.
 )
 _OUTPUT_CAPTURING_MODULE = "transformers.utils.output_capturing"
 """The first request for hidden states registers its hooks, which only collect outputs."""
