@@ -29,4 +29,18 @@ A recall now comes 0.2 s later and costs two handshakes. A leader that answers p
 A direct connection in every GIL hold would send thousands of handshakes to the leader. An answer from the leader would fail whenever the leader holds the GIL too.
 So the aggregator echoes each keep-alive, and the watchdog bypasses it after 0.2 s without an echo or a handshake. That also covers a paused aggregator.
 
+## Runs with real processes
+
+Each cell is one run on 4 cores of one machine, with 33 groups of one rank or 3 groups of 5 ranks. The first three values of 0.6.0 are the tester's.
+
+| Fault | Trials with a false removal in 0.6.0 | Now |
+|---|---|---|
+| A host is killed. | 8 of 64 | 0 of 44 |
+| A host is paused, and steps hold the GIL for 0.5 s. | 6 of 6 | 0 of 3 |
+| An aggregator is killed while a rank holds the GIL for 2.5 s. | 6 of 6 | 0 of 3 |
+| The same aggregator is paused, and the other groups wait for that rank. | 3 of 3 | 0 of 3 |
+| A host is killed, and steps hold the GIL for 2.5 s. | 3 of 3 | 0 of 4 |
+
+Faults of aggregators on overloaded machines, and the default fan-out, were not run.
+
 **Tests.** `tests/aggregator/test_lost_sessions.py`, `test_busy_children.py` and `test_batches.py`.

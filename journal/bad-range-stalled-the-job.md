@@ -44,6 +44,9 @@ Each is one run with computations of 0.3 s and immediate restarts. Exactly the b
 | 16 | 600 that crash | 273 s | 4 s |
 | 32 | 64 that crash | 33 s | 3 s |
 
+With real processes on 4 cores, in one run each, the 32 groups had quarantined 44 of their 64 batches after 130 s, and their longest step took 15 s.
+The 3 groups with 300 non-finite batches were at step 72 after 200 s. In a second run they had passed step 400 after 301 s. Each step within that range repeats its attempts with a growing delay.
+
 **Open.** A step passes over at most 4,096 batches, since pending batches are listed one by one. The distance doubles with each crash of all groups, and a launcher gives up after six in one step.
 
 **Tests.** `tests/scenarios/test_bad_ranges.py`, and the expected failure in `test_known_bad_ranges.py`.
