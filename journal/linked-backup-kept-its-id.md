@@ -8,6 +8,6 @@
 
 **Fix.** The identity also has the inode of the directory `origin`. A new directory may reuse that number, so a marker with several links counts too. The key is optional, and older identities still match.
 
-**Cost.** `chown -R` beside a hard-link backup gives a new id. A backup whose identity was written by 0.6.0, and which is restored by `mv`, still keeps its id.
+**Cost.** `chown -R` gives a new id beside a hard-link backup, and once if 0.6.0 has written the identity, since that case looks like the restore of the upgrade's backup.
 
 **Test.** `tests/durability/test_copied_directories.py`.

@@ -140,6 +140,16 @@ def test_identity_without_a_directory_inode_has_the_same_files():
     assert current.has_same_files(stored) and not current.is_copy_of(stored)
 
 
+def test_restored_linked_backup_with_an_older_identity_has_copied_files(tmp_path):
+    with patch(
+        "epochfence.storage.origin.OriginIdentity", lambda *v, **k: OriginIdentity(*v[:4], **k)
+    ):
+        run_leader(tmp_path, ADMITTED, create_progress(1))
+    run_shell(tmp_path, "cp -al disk backup && rm -r disk && mv backup disk")
+    with closing(DiskStore(tmp_path / "disk")) as store, closing(RecordFiles(store)) as records:
+        assert records.has_copied_files
+
+
 def test_remount_that_changes_inode_numbers_is_no_copy():
     stored = OriginIdentity(100, 90, marker_inode=5, record_inode=6)
     assert not replace(stored, marker_inode=15, record_inode=16).is_copy_of(stored)

@@ -11,7 +11,9 @@ from launcher.commands import create_program_command, wait_for_steps
 from msgspec.structs import replace
 
 from epochfence.checkpoint.file import read_export
+from epochfence.launcher.environment import find_stored_job_id
 from epochfence.launcher.postcondition import find_storage_error
+from epochfence.launcher.runs import has_last_checkpoint
 from epochfence.launcher.watcher import StatusWatcher
 from epochfence.objectstore.client import open_store
 from epochfence.objectstore.index import read_index
@@ -85,6 +87,27 @@ def test_launchers_that_are_signalled_in_turn_seal_the_last_step(workspace, stan
         assert launcher.wait_for_exit() == 128 + signal.SIGTERM
         assert "only on the data directories" not in launcher.stderr
     assert_last_step_is_sealed(workspace, url)
+
+
+def test_launchers_without_a_store_that_are_signalled_in_turn_end_on_a_checkpoint(workspace):
+    launchers = start_launchers(workspace, "none", 0)
+    for launcher in launchers:
+        launcher.process.terminate()
+        assert launcher.wait_for_exit() == 128 + signal.SIGTERM
+        assert "repeat the command with an unchanged" not in launcher.stderr
+    job_id = find_stored_job_id(workspace.directory / "data-1")
+    assert has_last_checkpoint(workspace.directory / "data-1/group-1/rank-0", job_id)
+
+
+def test_signalled_launcher_without_a_service_reports_the_unknown_checkpoint(workspace):
+    service, quorum = workspace.start_service(1, *TIMEOUTS)
+    options = (f"--quorum={quorum}", "--standbys=0", "--data-dir=data")
+    launcher = workspace.start_command("run", *options, *create_program_command())
+    wait_for_steps(quorum, 0)
+    service.process.kill()
+    launcher.process.terminate()
+    assert launcher.wait_for_exit() == 128 + signal.SIGTERM
+    assert "whether the last saved step has a checkpoint" in launcher.stderr
 
 
 def test_signalled_service_seals_the_last_step_and_its_successor_continues(workspace):

@@ -159,6 +159,15 @@ def test_shutdown_seals_the_last_step_beside_connected_groups(drained_groups):
     assert not store.index.is_sealed
 
 
+def test_shutdown_records_the_last_checkpoint_on_the_groups():
+    runner, _ = start_job()
+    runner.job.services[0].machine.start_shutdown()
+    runner.run_script("sleep 30")
+    for member in runner.job.iter_members():
+        commit = member.disk.progress.commit
+        assert commit.checkpoint.step == commit.value.step == runner.job.invariants.saved_step
+
+
 @pytest.mark.parametrize("outage_seconds", [1, 50])
 def test_shutdown_in_an_outage_trains_until_the_store_answers(outage_seconds):
     runner, store = start_job()

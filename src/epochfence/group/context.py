@@ -6,6 +6,8 @@ from itertools import chain
 from operator import attrgetter
 from typing import Any, Generic, TypeVar
 
+from msgspec.structs import replace
+
 from epochfence.protocol.columns import MessageColumns
 from epochfence.protocol.rank_messages import Computed, Finish, RankCommand, RankReply
 from epochfence.protocol.records import (
@@ -245,6 +247,16 @@ class GroupContext:
             self.progress = memory
         self._started_write_count += 1
         self.effects.append(Persist(memory))
+
+    def record_checkpoint(self, commit: CommitRecord) -> None:
+        """Store the newer checkpoint that `commit` names, if it amends the stored commit."""
+        stored = self.progress.commit
+        if stored is None or (stored.value, stored.epoch) != (commit.value, commit.epoch):
+            return
+        checkpoint, has_head = commit.checkpoint, commit.has_head_checkpoint
+        if (checkpoint.step, has_head) > (stored.checkpoint.step, stored.has_head_checkpoint):
+            amended = replace(stored, checkpoint=checkpoint, has_head_checkpoint=has_head)
+            self.persist_record(replace(self.progress, commit=amended))
 
     def find_pending_write(self) -> int | None:
         """Return the number of the oldest write that is not durable yet."""

@@ -175,12 +175,12 @@ class Launcher:
     async def _wait_before_service_exit(self) -> bool:
         """Return whether a standby has taken over, or else have the last step stored.
 
-        Other launchers may get their signals later, and upload nothing without a service.
+        Other launchers may get their signals later, and store nothing without a service.
         """
         watcher, service = self._watcher, self._service
         await wait_for_drains(watcher.get_all_states, self._has_second_signal, watcher.is_storing)
         status = watcher.status
-        if not (service and status and status.has_store and status.all_states & CONNECTED_STATES):
+        if not (service and status and status.all_states & CONNECTED_STATES):
             return False
         if self._has_second_signal():
             return False
@@ -196,8 +196,12 @@ class Launcher:
         await wait_for_last_step(get_last_step, self._has_second_signal)
         return False
 
+    def _was_stopped_by_signal(self, group: GroupSupervisor) -> bool:
+        return bool(self._signals) and group.health.has_connected
+
     async def _find_storage_error(self, exited_at: float) -> str | None:
-        finished = (g.find_leader_directory() for g in self._groups if g.has_ended_loop)
+        ended = (g for g in self._groups if g.has_ended_loop or self._was_stopped_by_signal(g))
+        finished = (group.find_leader_directory() for group in ended)
         directories, status = list(filter(None, finished)), self._watcher.status
         is_drained = self._signals or (status and status.drained_groups)
         is_stopped = bool(is_drained) or not all(group.has_ended_loop for group in self._groups)

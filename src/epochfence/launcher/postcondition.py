@@ -45,7 +45,8 @@ async def find_storage_error(
     """Return what is missing, unless other groups have the step and are yet to leave.
 
     The launcher's groups had exited by `exited_at`. `finished_directories` has the directory of
-    each rank 0 of this launcher whose loop has ended. `is_stopped` is True after a drain.
+    each rank 0 of this launcher whose loop has ended, also by a signal. `is_stopped` is True after
+    a drain.
     """
     status = watcher.status
     if status is None:

@@ -67,7 +67,9 @@ class DirectoryOrigin:
             raise StorageError(f"cannot read {self._directory}: {error}") from error
         self.is_copy = self._stored is not None and current.is_copy_of(self._stored)
         self._has_other_files = self._stored is not None and (
-            is_linked or not current.has_same_files(self._stored)
+            is_linked
+            or self._stored.directory_inode is None  # It may be a restored `cp -al` backup.
+            or not current.has_same_files(self._stored)
         )
         if self.is_copy:
             with suppress(OSError):  # A later rename may reuse the stored `record_inode`.

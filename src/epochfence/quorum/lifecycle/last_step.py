@@ -1,6 +1,7 @@
 """Stores the last saved step before the service exits, and reports what is stored of it."""
 
 from epochfence.protocol.status import LastStepStatus, digest_checksums
+from epochfence.quorum.epochs.removal import send_exclusion
 from epochfence.quorum.lifecycle import departures
 from epochfence.quorum.replication.checkpoints import get_head_holders
 from epochfence.quorum.state import JobState
@@ -25,6 +26,18 @@ def _is_shutdown_delayed(state: JobState) -> bool:
     return is_waiting and not state.has_reached(deadline)
 
 
+def _announce_checkpoint(state: JobState) -> None:
+    """The next service may lack this one's log, and these groups get no Release."""
+    commit = state.commit
+    assert commit is not None
+    for group in state.groups:
+        known = group.last_commit
+        is_outdated = known is not None and known != commit and known.value == commit.value
+        if is_outdated and group.is_learner and not state.history.rollback:
+            group.amend_last_commit(commit)
+            send_exclusion(state, group)
+
+
 def advance_shutdown(state: JobState) -> None:
     """The groups upload nothing without a service, so a later signal would be too late.
 
@@ -42,6 +55,7 @@ def advance_shutdown(state: JobState) -> None:
     for group in state.get_members():
         departures.remove_at_head(state, group, "was stopped for the service's exit")
     if (get_head_holders(state) or state.history.rollback) and departures.store_head(state):
+        _announce_checkpoint(state)
         store.upload_last_step(state)
 
 

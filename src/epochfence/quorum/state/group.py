@@ -311,6 +311,9 @@ class Group:
     def record_closed_stage(self, *, is_earlier: bool) -> None:
         self.has_closed_earlier_stage = is_earlier
 
+    def amend_last_commit(self, commit: CommitRecord) -> None:
+        self.last_commit = commit
+
     def release_processes(self) -> None:
         self.departure.handle_event(DepartureEvent.RELEASE)
         self.position = None
