@@ -383,6 +383,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A second Replica with another update could not resume](second-stage-could-not-resume.md)
 - [A service restart undoes a confirmed drain](service-restart-undid-a-confirmed-drain.md)
 - [A standby reported a resumed job as stopped](standby-reported-a-stop.md)
+- [A staggered stop without a store lacked its checkpoint](staggered-stop-lacked-checkpoint.md)
 - [A stop at the start of a resume left no seal](stop-during-resume-left-no-seal.md)
 - [A stop before step 0 kept a job from starting](stop-before-step-zero.md)
 - [A stopped Replica trained in the next run after a restart](stopped-stage-trained-after-restart.md)
