@@ -11,7 +11,7 @@ from jobs.support import TIMEOUT_SECONDS
 from epochfence.collective import CollectiveError, Topology, Tuning
 from epochfence.collective.frames import Kind
 from epochfence.collective.operation import Operation
-from epochfence.collective.slow_links import LinkReport, SlowLinks
+from epochfence.collective.slow_links import FAST_REPORT_INTERVAL, LinkReport, SlowLinks
 from epochfence.protocol.records import InheritedSlices
 
 SIZE = 20_000
@@ -170,6 +170,19 @@ def test_disagreement_fails_one_attempt(slow_groups, topology, group_count):
         assert done and all(isinstance(future.exception(), CollectiveError) for future in done)
         assert run_step(cluster, groups, 2, attempt=1) == set()
         assert run_step(cluster, groups, 3, attempt=1) == {1}
+
+
+def test_link_that_becomes_slow_is_found_between_rare_reports(monkeypatch):
+    costs = {}
+    monkeypatch.setattr(
+        SlowLinks, "get_own_report", lambda m, is_slow: LinkReport(costs.get(m._group, 0.1), 1.0)
+    )
+    with create_cluster(Topology.DIRECT, 4) as cluster:
+        cluster.set_epoch(1)
+        run_step(cluster, range(4), FAST_REPORT_INTERVAL - 2)
+        costs[1] = 1.0
+        steps = range(FAST_REPORT_INTERVAL - 1, FAST_REPORT_INTERVAL + 2)
+        assert [run_step(cluster, range(4), step) for step in steps] == [set(), set(), {1}]
 
 
 def test_sites_have_no_slow_groups(slow_groups):

@@ -98,6 +98,15 @@ def test_selection_applies_to_later_steps_until_retries_fail(key, is_used):
     assert member.get_slow_groups(key) == ({3} if is_used else set())
 
 
+@pytest.mark.parametrize(
+    ("cost", "due_steps"), [(0, range(2, 17)), (0.1, [8, 16]), (1, range(2, 17))]
+)
+def test_fast_links_exchange_fewer_reports(cost, due_steps):
+    member = SlowLinks(0)
+    member.record_reports((1, 0, 1, 0), create_reports(8, {}, cost), 1)
+    assert [s for s in range(2, 17) if member.is_report_due((1, 0, s, 0))] == list(due_steps)
+
+
 def test_meter_ignores_a_slow_peer_and_the_time_before_a_peer_reads(monkeypatch):
     """Peers 0 to 2 get inputs, and peer 3 other frames. A socket is its pair of counters."""
     monkeypatch.setattr(input_meter, "read_busy_seconds", lambda counters: counters[0])

@@ -60,7 +60,6 @@ class _ReportExchange(NamedTuple):
 
     output: Array
     """By the index of the group in the epoch, its report divided by the operation's divisor."""
-    byte_count: int
     level_count: int
 
 
@@ -84,6 +83,8 @@ class Collective:
         self._slow_links = SlowLinks(group)
         self._report_exchange: _ReportExchange | None = None
         """Of the last operation, until its result is recorded."""
+        self._measured_bytes = 0
+        """The size of that operation, if its rates are still to be recorded."""
         self._segments: list[Segment] = []
         """Those of an operation that waits for its outputs."""
         self._block_plans: list[tuple[Plan, int, int]] = []
@@ -202,6 +203,8 @@ class Collective:
         is_large = byte_count >= tuning.min_balanced_bytes and group_count >= MIN_GROUP_COUNT
         is_balanced = is_large and is_resumable and topology.is_sliced and not self._sites
         slow_groups = self._slow_links.get_slow_groups(key) if is_balanced else frozenset()
+        has_reports = is_balanced and self._slow_links.is_report_due(key)
+        self._measured_bytes = byte_count if is_balanced and not phase else 0
         blocks = self._split_blocks(
             topology, lane_count, segments, contributors, slice_groups, slow_groups
         )
@@ -209,7 +212,7 @@ class Collective:
         divisor = divisor or len(contributors)
         layout = hash_text(
             f"{layout_digest} {shapes} {sorted(contributors)} {divisor} {slice_groups} "
-            f"{sorted(slow_groups)} {tuning}"
+            f"{sorted(slow_groups)} {has_reports} {tuning}"
         )
         sum_count = sum(block.plan.final_sum_count for block in blocks)
         reduction = Reduction(
@@ -221,10 +224,10 @@ class Collective:
         is_early = len(outputs) < len(segments)
         assert is_resumable or not is_early, "only a resumable operation may lack its outputs"
         self._reduction, self._segments = reduction, segments
-        if is_balanced and not phase:
+        if has_reports:
             block = self._create_report_block(contributors, slow_groups, len(blocks))
             output = np.empty(block.length, REPORT_ENCODING.output_dtype)
-            self._report_exchange = _ReportExchange(output, byte_count, topology.level_count)
+            self._report_exchange = _ReportExchange(output, topology.level_count)
             blocks.append(block)
         if not is_early:
             self._attach_outputs(outputs)
@@ -271,11 +274,14 @@ class Collective:
     def _record_reports(self) -> None:
         """Call this once the last operation has ended, and before the groups change."""
         exchange, self._report_exchange, reduction = self._report_exchange, None, self._reduction
-        if exchange is None or reduction is None or not reduction.has_succeeded:
+        byte_count, self._measured_bytes = self._measured_bytes, 0
+        if not byte_count or reduction is None or not reduction.has_succeeded:
             return
         # Otherwise a group that is no longer measured would stay slow.
         if reduction.input_rates or self._group in reduction.slow_groups:
-            self._slow_links.record_own_rates(reduction.input_rates, exchange.byte_count)
+            self._slow_links.record_own_rates(reduction.input_rates, byte_count)
+        if exchange is None:
+            return
         rows = (exchange.output * reduction.divisor).reshape(len(self._groups), -1).tolist()
         reports = dict(zip(self._groups, map(LinkReport._make, rows), strict=True))
         self._slow_links.record_reports(reduction.key, reports, exchange.level_count)

@@ -230,7 +230,8 @@ class Lane:
                 connection.set_late_destination(
                     late.allocate_destination(header) if late and header else None
                 )
-        if is_complete and (rate := operation.input_meter.measure_rate(self.get_sockets())):
+        is_measured = is_complete and operation.reduction.is_resumable
+        if is_measured and (rate := operation.input_meter.measure_rate(self.get_sockets())):
             operation.reduction.input_rates.append(rate)
         self._meter.end_operation(is_complete, phase=self._key[3])
         if self._meter.get_rate() is None:

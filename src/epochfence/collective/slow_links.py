@@ -29,6 +29,8 @@ MIN_BUSY_FRACTION = 0.5
 """The backward pass hides both gradients of a link that is less busy with its inputs."""
 SLOW_SAMPLE_COUNT, RECOVERY_SAMPLE_COUNT = 2, 6
 """A link must be slow, or fast again, in this many consecutive operations."""
+FAST_REPORT_INTERVAL = 8
+"""In steps. The reports would add 0.7 ms to each all-reduce on fast links."""
 HISTORY_LENGTH = 4
 """An epoch change or a retry undoes at most the last two steps."""
 
@@ -117,6 +119,8 @@ class _Selection(NamedTuple):
     step: int
     """That of the operation whose reports gave `slow_groups`."""
     slow_groups: GroupSet
+    is_fast: bool
+    """Links were measured, and none had the cost of a slow one."""
 
 
 class SlowLinks:
@@ -136,12 +140,20 @@ class SlowLinks:
         while self._selections and (first_step is None or self._selections[-1].step >= first_step):
             self._selections.pop()
 
-    def get_slow_groups(self, key: OperationKey) -> GroupSet:
+    def _find_selection(self, key: OperationKey) -> _Selection | None:
         epoch, attempt, step, _ = key
         last = next((each for each in reversed(self._selections) if each.step < step), None)
         if last is None or attempt > (last.attempt + 1 if last.epoch == epoch else 0):
-            return frozenset()
-        return last.slow_groups
+            return None
+        return last
+
+    def get_slow_groups(self, key: OperationKey) -> GroupSet:
+        selection = self._find_selection(key)
+        return selection.slow_groups if selection else frozenset()
+
+    def is_report_due(self, key: OperationKey) -> bool:
+        selection, (_, _, step, phase) = self._find_selection(key), key
+        return not (phase or (selection and selection.is_fast and step % FAST_REPORT_INTERVAL))
 
     def get_own_report(self, *, is_slow: bool) -> LinkReport:
         """Return the recent values that most favor the member's present role."""
@@ -170,4 +182,5 @@ class SlowLinks:
             action = "no slice: its link is slow" if self._group in slow_groups else "a slice again"
             logger.info("in the all-reduce after step %d, this rank owns %s", step, action)
         self.discard_selections(step)
-        self._selections.append(_Selection(epoch, attempt, step, slow_groups))
+        is_fast = 0 < max(report.cost for report in reports.values()) < MIN_SLOW_COST_SECONDS
+        self._selections.append(_Selection(epoch, attempt, step, slow_groups, is_fast))

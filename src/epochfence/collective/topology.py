@@ -1,7 +1,7 @@
 """The choice of topology, lanes and block size. Every member derives the same choice."""
 
 from collections import Counter
-from collections.abc import Sequence, Set
+from collections.abc import Set
 from dataclasses import dataclass
 from enum import StrEnum
 from functools import lru_cache
@@ -125,7 +125,7 @@ class Tuning:
     def get_block_bytes(
         self,
         topology: Topology,
-        groups: Sequence[int],
+        groups: tuple[int, ...],
         byte_count: int,
         sites: Sites = (),
         slow_groups: GroupSet = frozenset(),
@@ -207,8 +207,9 @@ def count_variants(
     return max([1, *(len(row - slow_groups or row) for row, count in present if len(row) < count)])
 
 
+@lru_cache(maxsize=16)
 def _build_rows(
-    topology: Topology, groups: Sequence[int], sites: Sites, slow_groups: GroupSet
+    topology: Topology, groups: tuple[int, ...], sites: Sites, slow_groups: GroupSet
 ) -> list[Row]:
     if sites:
         return build_site_rows(sites, topology.is_sliced)
