@@ -168,4 +168,4 @@ def test_service_imports_no_other_command_or_heavy_library(workspace):
     modules = {line.rpartition("|")[2].strip() for line in service.stderr.splitlines()}
     assert "epochfence.quorum.server" in modules
     excluded = {"aiohttp", "numpy", "prometheus_client", "rich", "epochfence.launcher.placement"}
-    assert not modules & excluded
+    assert not modules & (excluded | {"pydantic"})

@@ -1,6 +1,7 @@
 """The command line. Each command imports its heavy dependencies when it runs."""
 
 import importlib
+import signal
 import sys
 from collections.abc import Callable, Iterable
 from functools import wraps
@@ -12,6 +13,7 @@ from typer.models import OptionInfo
 from typer.utils import get_params_from_function
 
 from epochfence.cli.errors import exit_on_error
+from epochfence.cli.plain_options import parse_plain_options
 from epochfence.monitoring.streams import reserve_standard_descriptors
 from epochfence.system.paths import parse_local_path
 
@@ -80,6 +82,22 @@ def _add_path_validation(function: Callable[..., None]) -> Callable[..., None]:
     return run_command
 
 
+def _load_command(name: str) -> Callable[..., None]:
+    module = importlib.import_module(f"{__name__}.{name}")
+    return _add_path_validation(getattr(module, COMMAND_FUNCTIONS[name]))
+
+
+def _serve_with_plain_options(words: list[str]) -> None:
+    """Run the service and exit, unless `words` need Typer. A job stalls until its service runs."""
+    command = _load_command("serve")
+    if (arguments := parse_plain_options(command, words)) is not None:
+        try:
+            command(**arguments)
+        except KeyboardInterrupt:
+            raise SystemExit(128 + signal.SIGINT) from None
+        raise SystemExit(0)
+
+
 def create_app(command_names: Iterable[str] = COMMAND_FUNCTIONS) -> typer.Typer:
     app = typer.Typer(
         add_completion=False,
@@ -90,8 +108,7 @@ def create_app(command_names: Iterable[str] = COMMAND_FUNCTIONS) -> typer.Typer:
     )
     app.callback()(parse_global_options)
     for name in command_names:
-        function = getattr(importlib.import_module(f"{__name__}.{name}"), COMMAND_FUNCTIONS[name])
-        function = _add_path_validation(function)
+        function = _load_command(name)
         takes_command = name in ("run", "verify")
         app.command(name, context_settings={"allow_interspersed_args": not takes_command})(function)
     return app
@@ -102,4 +119,6 @@ def main() -> None:
     # Importing the other commands and building their parsers would delay a restarted service.
     requested = [name for name in sys.argv[1:2] if name in COMMAND_FUNCTIONS]
     with exit_on_error():
+        if requested == ["serve"]:
+            _serve_with_plain_options(sys.argv[2:])
         create_app(requested or COMMAND_FUNCTIONS)(prog_name="epochfence")

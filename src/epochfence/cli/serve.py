@@ -2,6 +2,7 @@
 
 import gc
 import os
+import threading
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -86,7 +87,12 @@ def run_service(
     from epochfence.monitoring.access import load_tls_context
     from epochfence.monitoring.logs import configure_logging
     from epochfence.protocol.records import parse_address
-    from epochfence.transport.credentials import derive_run_id, find_run_id, is_derived_run_id
+    from epochfence.transport.credentials import (
+        derive_run_id,
+        find_run_id,
+        is_derived_run_id,
+        stretch_secret,
+    )
     from epochfence.transport.handshake import load_token
     from epochfence.transport.sockets import create_listener, is_loopback, is_loopback_alias
 
@@ -95,6 +101,8 @@ def run_service(
     settings = create_quorum_settings(1 if groups is None else groups, job_options)
     address = parse_address(listen)
     token = load_token(token_file=token_file)
+    if token:  # scrypt releases the GIL, so its 50 ms overlap with the imports.
+        threading.Thread(target=stretch_secret, args=(token.encode(),)).start()
     standby = (
         _create_standby_settings(address, quorum, advertise_host, token) if is_standby else None
     )
