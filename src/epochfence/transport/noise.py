@@ -5,17 +5,19 @@
 """
 
 import hashlib
-import hmac
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 from epochfence.errors import ProtocolError
 
 PROTOCOL_NAME = b"Noise_NNpsk0_25519_AESGCM_SHA256"
 KEY_BYTES = 32
 _NONCE_BYTES = 12
+_SHA256 = SHA256()
 
 
 class CipherState:
@@ -58,10 +60,8 @@ class HandshakeState:
         self._mix_hash(mixed)
 
     def _derive_keys(self, material: bytes, count: int) -> list[bytes]:
-        key, outputs = hmac.digest(self._chaining_key, material, "sha256"), [b""]
-        for index in range(count):
-            outputs.append(hmac.digest(key, outputs[-1] + bytes([index + 1]), "sha256"))
-        return outputs[1:]
+        keys = HKDF(_SHA256, count * KEY_BYTES, self._chaining_key, None).derive(material)
+        return [keys[start : start + KEY_BYTES] for start in range(0, len(keys), KEY_BYTES)]
 
     def _mix_hash(self, data: bytes) -> None:
         self._hash = hashlib.sha256(self._hash + data).digest()
