@@ -63,6 +63,23 @@ def start_job(group_count, min_replicas, steps=(2, 4, 6)):
     return job
 
 
+@pytest.mark.parametrize("saves_step", [True, False])
+def test_repairs_after_a_recovery_wait_for_its_first_commit_or_a_timeout(saves_step):
+    def list_receivers():
+        return [job.get_receivers(t) for t in (messages.WriteCheckpoint, messages.CopyCheckpoint)]
+
+    job = RetainingJob(4, 3)
+    for group in range(4):
+        job.report_points(group, create_points(job.epoch, [4]))
+    job.wait_until(lambda: job.get_messages(messages.Directive))
+    job.run_for(0.2)
+    assert list_receivers() == [set(), set()]
+    if saves_step:
+        job.save_step()
+    job.run_for(0.1 if saves_step else 0.4)
+    assert list_receivers() == [{0, 1, 2, 3}] * 2
+
+
 def test_slow_disk_deletes_no_restore_point():
     job = start_job(3, 2)
     for _ in range(5):

@@ -308,6 +308,7 @@ def test_unsaved_initial_state_that_only_a_silent_member_holds_is_replaced():
 
 def test_checkpoint_is_recorded_only_if_every_holder_has_written_it():
     job = recover_job()
+    job.wait_until(lambda: job.get_messages(messages.WriteCheckpoint))
     write = job.get_messages(messages.WriteCheckpoint)[-1]
     for group in (0, 1, 2):
         job.send_message(group, messages.CheckpointWritten(write.checkpoint_id))

@@ -144,7 +144,7 @@ def _is_repair_useful(state: JobState) -> bool:
 
 
 def _get_repair_delay(state: JobState) -> float:
-    """Return for how long a repair waits for the first commit of its epoch.
+    """Return for how long a repair waits for the first commit of its epoch and term.
 
     A write that starts at a commit has a whole step before the next save must copy its pins. The
     wait is about the write's duration, so it at most doubles the time with too few copies.
@@ -358,11 +358,12 @@ def advance_checkpoints(state: JobState) -> None:
         and (lacks_base or not (_is_truncation_pending(state) and is_short_of_space(state)))
     ):
         log_length = state.saved_step - state.checkpoints.complete.step
-        # A repair's writes would delay the syncs of the step that the epoch change has held up.
+        # A repair's writes would delay the step that an epoch change or a recovery has held up.
+        resumed_at = max(state.history.epoch_started_at, state.recovery.completed_at)
         is_repair_due = _is_repair_useful(state) and (
-            state.commit.epoch == state.epoch_number
+            (state.commit.epoch == state.epoch_number and bool(state.history.commit_times))
             or _has_failed_holder(state)
-            or state.has_reached(state.history.epoch_started_at + _get_repair_delay(state))
+            or state.has_reached(resumed_at + _get_repair_delay(state))
         )
         if is_repair_due or lacks_base or _is_checkpoint_due(state, log_length):
             start_checkpoint(state)

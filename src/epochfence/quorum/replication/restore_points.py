@@ -162,6 +162,10 @@ def advance_repairs(state: JobState) -> None:
     is_stepping = state.commit is not None and state.commit.epoch == state.epoch_number
     if table.repair or state.now < table.review_at or state.change.causes or not is_stepping:
         return
+    # The copies would delay the step that a recovery has held up.
+    is_recovering = not state.history.commit_times
+    if is_recovering and not state.has_reached(state.recovery.completed_at + REVIEW_SECONDS):
+        return
     assert epoch is not None
     table.schedule_review(state.now + REVIEW_SECONDS)
     count = state.settings.retained_checkpoints
