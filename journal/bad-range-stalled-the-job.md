@@ -14,7 +14,8 @@
 | Make the batches of every mass exit suspects. | Not built. Each preemption would reorder the batches, and planning costs suspects times groups. |
 | A repeated mass exit makes suspects without an attempt, and a step retries at most 8 batches that have crashed. | Chosen. A mass exit still never counts toward a quarantine. |
 
-A step in which a process has exited now also defers the other batches that have crashed. Before, it tried them all, with a restart each.
+A step in which a retry has exited now also defers the other batches that have crashed. Before, it tried them all, with a restart each.
+A first form deferred them after any exit. A real job of one group then never quarantined its bad batch: each crash was speculative, and was attributed to the preceding batch. The simulator had not shown that.
 
 **Cost.** A range of N crashing batches needs 3N/8 steps with an epoch change each. Repeated preemptions within one step look like such a range, so that step takes distant batches. The passed ones follow it.
 

@@ -224,6 +224,20 @@ def test_single_group_retries_a_suspect_before_a_batch_that_was_never_issued():
     assert sorted(batches) == list(range(7)) and batches[batches.index(0) + 1] == 6
 
 
+@pytest.mark.parametrize(("attempt_count", "is_retried"), [(1, True), (2, False)])
+def test_suspect_is_retried_at_once_unless_a_retry_has_exited_in_that_step(
+    attempt_count, is_retried
+):
+    """The exit in step 5 may be that of the speculative computation of batch 0."""
+    suspects = (
+        FailedBatch(0, (0,), 1, "exited"),
+        FailedBatch(5, (0,) * attempt_count, 5, "exited"),
+    )
+    previous = Schedule(5, ({0: 5}, {0: 0}, {0: 6}), (0,), (), 7, suspects)
+    schedule = plan_schedule(previous, 5, [0], lookahead=2, admitted=[0])
+    assert (get_batch_index(schedule, 5, 0) == 0) is is_retried
+
+
 @st.composite
 def create_faulty_histories(draw):
     """Return schedules with suspects, quarantined and requeued batches, and their saved steps."""

@@ -7,7 +7,7 @@ from itertools import chain, product
 
 from msgspec.structs import replace
 
-from epochfence.protocol.records import BatchFault, FailedBatch, Schedule
+from epochfence.protocol.records import FailedBatch, Schedule
 from epochfence.protocol.schedule import (
     advance_index,
     find_batch_position,
@@ -136,8 +136,8 @@ def find_replacement_distance(
     return distance if has_new_batch_failed else 0
 
 
-def _has_failed(suspects: Collection[FailedBatch], step: int, fault: BatchFault) -> bool:
-    return any(batch.step == step and batch.fault == fault for batch in suspects)
+def _has_hung(suspects: Collection[FailedBatch], step: int) -> bool:
+    return any(batch.step == step and batch.fault == "hung" for batch in suspects)
 
 
 def _assign_suspects(
@@ -150,9 +150,13 @@ def _assign_suspects(
     is_first_row_open: bool,
 ) -> None:
     # A second hang in one step would take twice as long to detect, so that step retries nothing.
-    has_hung = _has_failed(suspects.values(), first_step, "hung")
-    # Each further crash in that step would cost another restart.
-    has_exited = _has_failed(suspects.values(), first_step, "exited")
+    has_hung = _has_hung(suspects.values(), first_step)
+    # Each further crash in that step would cost another restart. But a batch's first exit may be
+    # that of a suspect's speculative computation, which only a retry in row 0 attributes correctly.
+    has_exited = any(
+        batch.step == first_step and batch.fault == "exited" and len(batch.groups) != 1
+        for batch in suspects.values()
+    )
     exited = {index for index, batch in suspects.items() if batch.fault == "exited"}
     rows = enumerate(assignment.rows if exited else ())
     exit_counts = Counter({index: len(exited.intersection(row.values())) for index, row in rows})
