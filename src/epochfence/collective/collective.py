@@ -11,7 +11,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from epochfence.collective.frames import BEFORE_FIRST_STEP, Kind, OperationKey, hash_text
+from epochfence.collective.frames import (
+    BEFORE_FIRST_STEP,
+    MAX_PAYLOAD_BYTES,
+    Kind,
+    OperationKey,
+    hash_text,
+)
 from epochfence.collective.lane import Lane
 from epochfence.collective.lane_pool import LanePool
 from epochfence.collective.plans import GroupSet, split_range
@@ -25,7 +31,14 @@ from epochfence.collective.reduction import (
 )
 from epochfence.collective.send_meter import SendMeter
 from epochfence.collective.slow_links import MIN_GROUP_COUNT, REPORT_ENCODING, LinkReport, SlowLinks
-from epochfence.collective.topology import Plan, Topology, Tuning, count_variants, get_plan
+from epochfence.collective.topology import (
+    Plan,
+    Topology,
+    Tuning,
+    count_slices,
+    count_variants,
+    get_plan,
+)
 from epochfence.protocol.failure_domains import Sites
 from epochfence.protocol.records import Address, InheritedSlices
 from epochfence.state.memory import Array, shorten_switch_interval
@@ -421,6 +434,7 @@ class Collective:
             topology, slice_groups or self._groups, byte_count, self._sites, slow_groups
         )
         max_bytes = min(block_bytes, -(-byte_count // lane_count))
+        slice_count = count_slices(topology, slice_groups or self._groups, self._sites, slow_groups)
         variant_count = count_variants(topology, self._groups, slice_groups, slow_groups)
         for index, segment in enumerate(segments):
             encoding, source, _, tensor_ends = segment
@@ -430,7 +444,11 @@ class Collective:
             fraction = MIN_COMPRESSED_BLOCK_FRACTION if is_compressed else MIN_BLOCK_FRACTION
             min_bytes = int(fraction * block_bytes)
             min_length = max(1, target_length, min_bytes // encoding.decoded_item_bytes)
-            lengths = min_length, max(1, max_bytes // item_bytes)
+            # An input or a partial sum can have several times the bytes of its result.
+            frame_length = MAX_PAYLOAD_BYTES // max(
+                item_bytes, encoding.input_dtype.itemsize, encoding.partial_dtype.itemsize
+            )
+            lengths = min_length, max(1, min(max_bytes // item_bytes, slice_count * frame_length))
             for span in _iter_block_ranges(segment.length, tensor_ends, *lengths):
                 shape = (
                     len(span),

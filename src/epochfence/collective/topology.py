@@ -130,8 +130,7 @@ class Tuning:
         sites: Sites = (),
         slow_groups: GroupSet = frozenset(),
     ) -> int:
-        rows = _build_rows(topology, groups, sites, slow_groups)
-        slice_count = min(len(row.slices) for row in rows)
+        slice_count = count_slices(topology, groups, sites, slow_groups)
         if self.frame_bytes:
             return self.frame_bytes * slice_count
         large_bytes = min(byte_count // LARGE_BLOCK_COUNT, MAX_FRAME_BYTES * slice_count)
@@ -214,6 +213,13 @@ def _build_rows(
     if sites:
         return build_site_rows(sites, topology.is_sliced)
     return build_rows(groups, topology.level_count, topology.is_sliced, slow_groups)
+
+
+def count_slices(
+    topology: Topology, groups: tuple[int, ...], sites: Sites, slow_groups: GroupSet
+) -> int:
+    """Return the number of slices of a block in the row that has the largest ones."""
+    return min(len(row.slices) for row in _build_rows(topology, groups, sites, slow_groups))
 
 
 def _build_stages(
