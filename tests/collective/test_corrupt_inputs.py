@@ -115,12 +115,12 @@ def reduce_with_a_changed_frame(monkeypatch, topology, encoding, kind):
     """
     start_frame, unused_faults = PeerConnection.start_frame, [kind]
 
-    def start_changed_frame(connection, header, payload):
+    def start_changed_frame(connection, header, payload, window_factor):
         if decode_header(memoryview(header)).kind == kind and len(payload) >= MIN_UNHASHED_BYTES:
             with suppress(IndexError):
                 unused_faults.pop()
                 payload = memoryview(bytes([payload[0] ^ 1]) + payload[1:])
-        start_frame(connection, header, payload)
+        start_frame(connection, header, payload, window_factor)
 
     monkeypatch.setattr(PeerConnection, "start_frame", start_changed_frame)
     groups, length = range(4), 4 * MIN_UNHASHED_BYTES // encoding.output_dtype.itemsize

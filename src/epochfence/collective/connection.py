@@ -12,7 +12,7 @@ from epochfence.collective.frames import (
     decode_header,
     is_valid_header,
 )
-from epochfence.collective.pacing import FlowLimits, compute_flow_limits
+from epochfence.collective.pacing import MAX_WINDOW_FACTOR, FlowLimits, compute_flow_limits
 from epochfence.errors import ProtocolError
 from epochfence.state.memory import compute_checksum
 from epochfence.transport.encryption import get_decryptor
@@ -191,13 +191,13 @@ class PeerConnection:
             raise ProtocolError(f"a frame of {len(destination)} bytes has an incorrect checksum")
         return PayloadState.COMPLETE
 
-    def start_frame(self, header: bytes, payload: memoryview) -> None:
-        """`header` must state the current `fragment_bytes`."""
+    def start_frame(self, header: bytes, payload: memoryview, window_factor: int = 1) -> None:
+        """`header` must state the current `fragment_bytes` times `window_factor`."""
         assert len(payload) <= MAX_PAYLOAD_BYTES, (
             f"a frame of {len(payload)} bytes exceeds the limit {MAX_PAYLOAD_BYTES}"
         )
         self.has_unsent_payload = True
-        self._queue_fragment(header, payload, self.fragment_bytes or len(payload))
+        self._queue_fragment(header, payload, window_factor * self.fragment_bytes or len(payload))
 
     def write_unsent(self) -> bool:
         """Write at most one fragment, and return whether the frame is complete."""
@@ -241,7 +241,9 @@ class PeerConnection:
         self._later_fragments = None if is_last else (payload[fragment_bytes:], fragment_bytes)
 
     def _clamp_window(self) -> None:
-        self.socket.setsockopt(socket.IPPROTO_TCP, TCP_WINDOW_CLAMP, self._limits.window_bytes)
+        factor = min(self.header.window_factor, MAX_WINDOW_FACTOR) if self.header else 1
+        window_bytes = min(factor * self._limits.window_bytes, UNLIMITED.window_bytes)
+        self.socket.setsockopt(socket.IPPROTO_TCP, TCP_WINDOW_CLAMP, window_bytes)
 
     def _receive_into(self, buffers: list[memoryview]) -> int:
         if self._limits is not UNLIMITED:

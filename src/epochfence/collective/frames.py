@@ -11,7 +11,7 @@ from epochfence.errors import ProtocolError
 MAGIC = b"EFAR"
 MAX_PAYLOAD_BYTES = 16 << 20
 BEFORE_FIRST_STEP = -(1 << 63)
-_FIELDS = struct.Struct("<4sBBIQqqqQIIIIQIB")
+_FIELDS = struct.Struct("<4sBBIQqqqQIIIIQIBB")
 _CHECKSUM = struct.Struct("<Q")
 HEADER_BYTES = _FIELDS.size + _CHECKSUM.size
 
@@ -63,6 +63,8 @@ class Header(NamedTuple):
     """If not 0, a `Marker` byte separates the payload into fragments of this size."""
     phase: int = 0
     """The index of the operation in its attempt."""
+    window_factor: int = 1
+    """If the receiver paces this flow, it multiplies the window by this during the payload."""
 
     @property
     def key(self) -> OperationKey:

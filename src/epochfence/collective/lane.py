@@ -404,13 +404,15 @@ class Lane:
             connection = link.connection
             if link.queue and connection is not None and not connection.unsent:
                 payload = link.queue.popleft()
+                factor = payload.window_factor
                 header = self._encode_header(
                     payload.kind, link.sent_count, payload.block, payload.start,
-                    len(payload.data), payload.get_checksum(), connection.fragment_bytes,
+                    len(payload.data), payload.get_checksum(), factor * connection.fragment_bytes,
+                    window_factor=factor,
                 )  # fmt: skip
                 link.sent_count += 1
                 link.is_connection_used = True
-                connection.start_frame(header, payload.data)
+                connection.start_frame(header, payload.data, factor)
                 self._write_unsent(connection)
 
     def _send_hello(self, link: Link, connection: PeerConnection) -> None:
@@ -426,10 +428,11 @@ class Lane:
             connection.unsent = [self._encode_header(kind, link.sent_count if link else 0)]
             self._write_unsent(connection)
 
-    def _encode_header(self, kind: Kind, *fields: int) -> bytes:
+    def _encode_header(self, kind: Kind, *fields: int, window_factor: int = 1) -> bytes:
         sender = (kind, self._index, self._group, self._job or 0)
         epoch, attempt, step, phase = self._key
-        header = Header(*sender, epoch, step, attempt, self._layout, *fields, phase=phase)  # type: ignore[misc]
+        prefix = (*sender, epoch, step, attempt, self._layout)
+        header = Header(*prefix, *fields, phase=phase, window_factor=window_factor)  # type: ignore[misc]
         return encode_header(header)
 
     def _write_unsent(self, connection: PeerConnection) -> None:
@@ -464,6 +467,7 @@ class Lane:
             if rate and self._group in self._operation.reduction.slow_groups:
                 rate *= SLOW_GROUP_WINDOW_FACTOR
             self._mesh.limit_flows(rate and rate / self._operation.active_flow_count)
+            self._operation.is_paced = self._mesh.has_limited_flows
         unreachable = []
         self._tick_count += 1
         # While payloads arrive no peer is reported, and pings would only compete with them.

@@ -7,6 +7,7 @@ from functools import partial
 from epochfence.collective.connection import PeerConnection
 from epochfence.collective.frames import Header
 from epochfence.collective.link import Link
+from epochfence.collective.pacing import is_flow_limited
 from epochfence.collective.poller import Poller
 from epochfence.protocol.records import Address
 from epochfence.transport.credentials import Token
@@ -64,6 +65,10 @@ class Mesh:
             return None
         samples = (read_tcp_progress(connection.socket) for connection in self.connections)
         return sum(progress.received_bytes for progress in samples if progress)
+
+    @property
+    def has_limited_flows(self) -> bool:
+        return self._flow_rate is not None and is_flow_limited(self._flow_rate)
 
     def limit_flows(self, flow_rate: float | None) -> None:
         """`flow_rate` is each connection's bytes per second. None removes the limits."""

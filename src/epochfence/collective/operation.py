@@ -4,13 +4,14 @@ import struct
 from bisect import bisect_right
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterator, Set
+from dataclasses import replace
 from functools import cached_property
 
 from epochfence.collective.frames import Header, Kind
 from epochfence.collective.input_meter import InputMeter
 from epochfence.collective.late_frames import LateFrames
 from epochfence.collective.operands import PARTIAL_SUM_SENDER, Operand, OperandKey, OperandStore
-from epochfence.collective.pacing import count_active_flows
+from epochfence.collective.pacing import MAX_WINDOW_FACTOR, count_active_flows
 from epochfence.collective.plans import Hop, Source, Stage
 from epochfence.collective.reduction import Block, InputProgress, Reduction, get_bytes
 from epochfence.collective.send_queue import Payload, Priority, SendQueue
@@ -88,6 +89,14 @@ class Operation:
             admitted_peers,
             is_ordered_per_peer=bool(reduction.slow_groups),
         )
+        self.is_paced = False
+        """The lane sets this while the link limits its flows."""
+        self._may_await_first_copies = reduction.is_resumable and not (
+            admitted_peers or reduction.slow_groups or any(b.plan.has_columns for b in blocks)
+        )
+        """An admitted or slow peer would delay all other copies. Two levels gain nothing."""
+        sum_count = sum(block.plan.final_sum_count for block in blocks)
+        self._first_copy_factor = max(1, min(MAX_WINDOW_FACTOR, len(peers) // max(1, sum_count)))
         self.outbox = self._queue.outbox
         """Frames to send, with their peers. The lane removes them, and calls `complete_send`."""
         self._blocks, self._window_blocks, self._store = blocks, window_blocks, store
@@ -195,6 +204,10 @@ class Operation:
 
     def _release_frames(self) -> None:
         may_start = not (self._is_repeated and self._missing_inventories & self._operand_owners)
+        # During the backward pass no repair is possible, and the results fill the idle links.
+        self._queue.awaits_first_copies = (
+            self.is_paced and self._may_await_first_copies and not self._unready_counts
+        )
         while not self.has_corrupt_input:
             if may_start and self._ready and len(self._queue.input_counts) < self._window_blocks:
                 self._started.add(index := self._ready.popleft())
@@ -239,6 +252,7 @@ class Operation:
             is_equal = compute_checksum(_CHECKSUM.pack(operand.checksum)) == header.payload_checksum
             return memoryview(bytearray(_CHECKSUM.size)) if is_equal else None
         operand.checksum = None
+        self._queue.operand_senders.add(sender)
         return operand.data.data
 
     def is_verified_later(self, header: Header) -> bool:
@@ -273,6 +287,7 @@ class Operation:
             self._record_result(progress.block, hop.span, header.payload_checksum)
         elif header.kind == Kind.CONTRIBUTION:
             self._get_operand(progress.block, hop).checksum = header.payload_checksum
+            self._queue.operand_senders.discard(header.sender)
         progress.missing_counts[stage_index] -= 1
         if header.block in self._started and not progress.missing_counts[stage_index]:
             self._run_stages(header.block)
@@ -347,7 +362,10 @@ class Operation:
             else:
                 is_first = position == first_copy_index
                 priority = Priority.FIRST_COPY if is_first else Priority.FURTHER_COPY
-            self._queue.add_frame(hop.peer, payload, priority)
+            frame = payload
+            if priority is Priority.FIRST_COPY and self._queue.awaits_first_copies:
+                frame = replace(payload, window_factor=self._first_copy_factor)
+            self._queue.add_frame(hop.peer, frame, priority)
 
     def _confirm_input(self, progress: _BlockProgress, span: range, checksum: int) -> None:
         block = progress.block

@@ -19,6 +19,8 @@ MIN_FRAGMENT_BYTES = 8 << 10
 MAX_QUEUE_BYTES = 1 << 20
 """Flows with a larger share of QUEUE_SECONDS are not limited."""
 OPERATION_RATE_COUNT = 8
+MAX_WINDOW_FACTOR = 4
+"""Of a first copy, whose sender has few other flows (journal/first-copies-shared-the-link.md)."""
 SLOW_GROUP_WINDOW_FACTOR = 2.5
 """A slow group's acknowledgements wait behind its inputs, whose windows suit faster links."""
 
@@ -35,13 +37,17 @@ def count_active_flows(flow_bytes: Collection[int]) -> float:
     return sum(flow_bytes) ** 2 / sum(count**2 for count in flow_bytes) if flow_bytes else 1
 
 
+def is_flow_limited(flow_rate: float) -> bool:
+    return flow_rate * QUEUE_SECONDS <= MAX_QUEUE_BYTES
+
+
 def compute_flow_limits(
     flow_rate: float, segment_bytes: int, round_trip_seconds: float
 ) -> FlowLimits | None:
     """Return the limits of a flow whose equal share of the link is `flow_rate` bytes per second."""
-    queue_bytes = int(flow_rate * QUEUE_SECONDS)
-    if queue_bytes > MAX_QUEUE_BYTES:
+    if not is_flow_limited(flow_rate):
         return None
+    queue_bytes = int(flow_rate * QUEUE_SECONDS)
     window_bytes = queue_bytes + flow_rate * ROUND_TRIP_COUNT * round_trip_seconds
     segment_count = math.ceil(max(window_bytes, MIN_FRAGMENT_BYTES) / segment_bytes)
     fragment_bytes = max(queue_bytes // FRAGMENTS_PER_WINDOW, segment_bytes, MIN_FRAGMENT_BYTES)

@@ -4,6 +4,9 @@ All contributions precede the results, and one copy of each result precedes the 
 finds either no result that must be discarded, or every result on two members, except during a short
 interval between the two (journal/crash-repair.md).
 
+If there are few blocks, that order of the queued frames does not suffice, since a frame can be in
+flight for most of a phase (journal/first-copies-shared-the-link.md).
+
 A slow group must receive results while it still sends its inputs, so an operation with slow groups
 keeps that order only among the frames for one peer (journal/all-reduce-tail.md).
 """
@@ -39,6 +42,7 @@ class Payload:
     start: int
     data: memoryview
     checksum: int | None = None
+    window_factor: int = 1
 
     def get_checksum(self) -> int:
         if self.checksum is None:
@@ -65,6 +69,12 @@ class SendQueue:
         """They have no memory for results yet."""
         self.input_counts: dict[int, int] = {}
         """The number of queued inputs, by block."""
+        self.awaits_first_copies = False
+        """Further copies also wait for the frames that are in flight and that a repair needs."""
+        self.operand_senders: set[int] = set()
+        """The peers whose operand is partly received."""
+        self._awaited_peers: set[int] = set()
+        """The peers whose operand or first copy is partly sent."""
         self._busy_counts = dict.fromkeys(peers, 0)
         self._queues: list[dict[int, deque[Payload]]] = [{} for _ in Priority]
 
@@ -79,6 +89,7 @@ class SendQueue:
 
     def complete_send(self, peer: int) -> None:
         self._busy_counts[peer] -= 1
+        self._awaited_peers.discard(peer)
 
     def _select_lagging_peers(
         self, peers: list[int], queues: dict[int, deque[Payload]]
@@ -100,6 +111,9 @@ class SendQueue:
         return False
 
     def _release_priority(self, priority: int) -> bool:
+        is_awaiting = self.awaits_first_copies and (self._awaited_peers or self.operand_senders)
+        if is_awaiting and priority >= Priority.FURTHER_COPY:
+            return False
         queues, busy_counts = self._queues[priority], self._busy_counts
         blocked = self.unready_peers if priority >= Priority.FIRST_COPY else ()
         peers = [peer for peer in queues if not (busy_counts[peer] or peer in blocked)]
@@ -109,6 +123,8 @@ class SendQueue:
             self.add_control_frame(peer, payload := queues[peer].popleft())
             if not queues[peer]:
                 del queues[peer]
+            if priority <= Priority.FIRST_COPY:
+                self._awaited_peers.add(peer)
             if priority == Priority.INPUT:
                 self.input_counts[payload.block] -= 1
                 if not self.input_counts[payload.block]:

@@ -168,6 +168,8 @@ class Plan:
             self.input_bytes[send.peer] += len(send.span) * encoding.input_dtype.itemsize
         self.stage_receive_counts = [len(stage.receives) for stage in stages]
         self.final_sum_count = sum(stage.is_final_sum for stage in stages)
+        self.has_columns = any(h.kind is Kind.RESULT for s in stages[:-1] for h in s.receives)
+        """The member forwards the results of other rows."""
         self.last_input_stage = max(
             (
                 index
