@@ -68,6 +68,7 @@ def stretch_secret(secret: bytes) -> bytes:
     return hashlib.scrypt(secret, salt=b"epochfence", n=1 << 14, r=8, p=1, dklen=32)
 
 
+@lru_cache(maxsize=16)
 def derive_key(token: str, purpose: bytes) -> bytes:
     """Return a key that reveals neither `token` nor the key of another `purpose`."""
     return hmac.digest(stretch_secret(token.encode()), purpose, "sha256")

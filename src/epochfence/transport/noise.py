@@ -5,6 +5,7 @@
 """
 
 import hashlib
+from functools import lru_cache
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
@@ -18,6 +19,17 @@ PROTOCOL_NAME = b"Noise_NNpsk0_25519_AESGCM_SHA256"
 KEY_BYTES = 32
 _NONCE_BYTES = 12
 _SHA256 = SHA256()
+
+
+def _derive_keys(chaining_key: bytes, material: bytes) -> tuple[bytes, bytes]:
+    keys = HKDF(_SHA256, 2 * KEY_BYTES, chaining_key, None).derive(material)
+    return keys[:KEY_BYTES], keys[KEY_BYTES:]
+
+
+@lru_cache(maxsize=16)
+def _mix_shared_key(shared_key: bytes) -> tuple[bytes, bytes]:
+    """The third output of MixKeyAndHash is a cipher key that the next token replaces."""
+    return _derive_keys(PROTOCOL_NAME, shared_key)
 
 
 class CipherState:
@@ -51,17 +63,13 @@ class HandshakeState:
         self, shared_key: bytes, prologue: bytes, ephemeral: X25519PrivateKey | None = None
     ) -> None:
         """Only test vectors set `ephemeral`."""
-        self._hash = self._chaining_key = PROTOCOL_NAME
+        self._hash = PROTOCOL_NAME
         self._ephemeral = ephemeral
         self._remote_key = b""
         self._message_count = 0
         self._mix_hash(prologue)
-        self._chaining_key, mixed, _ = self._derive_keys(shared_key, 3)
+        self._chaining_key, mixed = _mix_shared_key(shared_key)
         self._mix_hash(mixed)
-
-    def _derive_keys(self, material: bytes, count: int) -> list[bytes]:
-        keys = HKDF(_SHA256, count * KEY_BYTES, self._chaining_key, None).derive(material)
-        return [keys[start : start + KEY_BYTES] for start in range(0, len(keys), KEY_BYTES)]
 
     def _mix_hash(self, data: bytes) -> None:
         self._hash = hashlib.sha256(self._hash + data).digest()
@@ -69,7 +77,7 @@ class HandshakeState:
     def _mix_ephemeral(self, public_key: bytes) -> CipherState:
         """Return the cipher of the message's payload."""
         self._mix_hash(public_key)
-        self._chaining_key, key = self._derive_keys(public_key, 2)
+        self._chaining_key, key = _derive_keys(self._chaining_key, public_key)
         if self._message_count:
             assert self._ephemeral is not None
             try:
@@ -78,7 +86,7 @@ class HandshakeState:
                 )
             except ValueError as error:
                 raise ProtocolError("the handshake has an invalid public key") from error
-            self._chaining_key, key = self._derive_keys(secret, 2)
+            self._chaining_key, key = _derive_keys(self._chaining_key, secret)
         self._message_count += 1
         return CipherState(key)
 
@@ -100,5 +108,4 @@ class HandshakeState:
     def split_keys(self) -> tuple[bytes, bytes]:
         """Return the key of the initiator's messages, and that of the responder's."""
         assert self._message_count == 2
-        first, second = self._derive_keys(b"", 2)
-        return first, second
+        return _derive_keys(self._chaining_key, b"")
