@@ -34,6 +34,7 @@ TIMEOUT_SECONDS = 300.0
 BASELINE_STEP_COUNT = 4
 HOST_VARIABLE = "BENCHMARK_HOST_INDEX"
 UNLIMITED_MBIT = 100_000
+RUN_ID = "benchmark"
 HEAL_PATTERN = re.compile(r"heal ended .* (\d+) state bytes and (\d+) update bytes")
 
 
@@ -91,7 +92,7 @@ def create_bridged_cluster(directory: Path, options: argparse.Namespace) -> Clus
         min_replicas=options.min_replicas or options.sources - len(get_lost_groups(options)),
         workload=create_workload(options),
         command=[sys.executable, __file__, "member", f"--start-path={directory / 'start'}"],
-        service_options={"reconfiguration_hold": options.reconfiguration_hold},
+        service_options={"reconfiguration_hold": options.reconfiguration_hold, "run_id": RUN_ID},
         token="the-token-of-this-benchmark",
     )
     service = cluster.services[0]
@@ -100,6 +101,7 @@ def create_bridged_cluster(directory: Path, options: argparse.Namespace) -> Clus
     for index, node in enumerate(cluster.get_members(*range(cluster.group_count))):
         node.environment["EPOCHFENCE_QUORUM"] = str(service.address)
         node.environment["EPOCHFENCE_ADVERTISE_HOST"] = limited_links.get_host_address(index)
+        node.environment["EPOCHFENCE_RUN_ID"] = RUN_ID
         node.environment[HOST_VARIABLE] = str(index)
     return cluster
 
