@@ -72,6 +72,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A full-size step is limited by memory traffic](memory-traffic.md)
 - [A heal's snapshot is a checkpoint](snapshots-are-checkpoints.md)
 - [A learner's streams and its heartbeats](receive-window.md)
+- [A learner's threads and work grew with the job](learner-cost-grew-with-the-job.md)
 - [A member's memory with a large gradient](member-memory.md)
 - [A restart on an intact machine copies no snapshot](process-restarts.md)
 - [An erasure code for the update log](erasure-code.md)
@@ -612,6 +613,9 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A cordon ignored the other groups of a machine](cordon-ignored-other-groups.md)
 - [A failure without a traceback gave exit code 0](failure-without-traceback.md)
 - [A fast learner lost its updates after a long copy](updates-lost-during-replay.md)
+- [A new process discarded its first long copy](first-copy-was-discarded.md)
+- [A state of many tensors never healed](large-manifest-never-healed.md)
+- [The copy of a retained checkpoint's stripe delayed heartbeats](stripe-copy-delayed-heartbeats.md)
 - [A frozen machine's rank joined its replacement](replaced-rank-joined-replacement.md)
 - [A frozen rank restarted a collective replay at every step](frozen-rank-restarted-replay.md)
 - [A full disk deleted older restore points of other disks](eviction-deletes-older-points.md)

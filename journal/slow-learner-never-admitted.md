@@ -16,8 +16,7 @@ lease expired, so slow fetches now run two at a time. Tests: `tests/scenarios/te
 Another model tester saw one step per 30 s behind a link that needs 4 s per update. Several updates arrive together,
 and the hold took that interval for one update. It now uses the mean per update.
 
-**Open.** The others still save only 2 steps per 30 s instead of 55 behind a link of 1 Mbit/s, until the learner has caught up.
-That is an expected failure in the same file.
+**The slowdown.** The others saved only 2 steps per 30 s instead of 55 behind a link of 1 Mbit/s, until the learner has caught up.
 With `tbf` at that rate and updates of 480 kB, the job went from 2 steps per second to one per 12 s, admitted the learner after 800 s,
 and then saved one step per 6 s. A lag of over 100 steps builds up first, since no boundary is held until the learner reports that it is ready.
 
@@ -26,5 +25,11 @@ which failed `test_learner_with_a_very_slow_link_or_update_gains_on_the_job`, an
 A learner that replays 15 updates per minute cannot gain on a job that keeps half of its 300 steps per minute, so no rule passes both
 tests, unless it admits the learner in their last seconds. A slow job loses no group, and a drain restores its speed.
 
+**Decision in 0.7.0.** That attempt is now the rule, and the test that it failed was replaced. The same run shows why: once admitted, that group slowed the job twelvefold for good,
+so the minutes of holds bought a worse job. A learner that needs more than both 3 s and three steps per update gets no throttling hold. It is admitted once it is faster, or once the job
+stalls without it, and the status marks it. The step is the shortest of the heal, since holds lengthen it. Learners below that limit still throttle the job until they have caught up,
+which takes minutes at 2.5 s per update beside steps of 0.2 s. Holding the job for a new copy would cost less than such a replay, but it is a stall of unbounded length.
+The new rule ran only against the scripted service, not on a real link.
+
 `is_falling_behind` compared the learner with the step time that its own holds had lengthened. It is now also set while the learner
-throttles the job: `test_status_marks_the_learner_whose_link_slows_the_job`.
+throttles the job: `test_status_marks_the_learner_with_a_slow_link`.
