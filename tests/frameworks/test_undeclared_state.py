@@ -10,7 +10,7 @@ from frameworks import (
     test_trainer_scripts,
 )
 from frameworks.script_job import ScriptJob
-from jobs.known_issues import check_promise, parametrize_trigger
+from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
 from lightning.pytorch.callbacks import LambdaCallback
 
 from epochfence.errors import ConfigurationError, ProgramRefusedError
@@ -125,11 +125,14 @@ def run_framework(script, framework, hooks, derived_attributes=()):
 
     def scale_gradient(gradient):
         call_hook("batch")
-        return gradient * model.temperature
+        return gradient * model.temperature * model.settings["scale"]
 
     class TrainerCallback(transformers.TrainerCallback):
         def on_epoch_begin(self, args, state, control, **_):
             call_hook("epoch_start", state.global_step // 4)
+
+        def on_step_begin(self, args, state, control, **_):
+            call_hook("step_start", state.global_step)
 
         def on_step_end(self, args, state, control, **_):
             call_hook("step_end")
@@ -145,6 +148,7 @@ def run_framework(script, framework, hooks, derived_attributes=()):
     else:
         model = test_trainer_scripts.Model()
     model.temperature, model.count, model.outputs = 1.0, 0, []
+    model.settings = {"scale": 1.0}
     model.weight.register_hook(scale_gradient)
     try:
         if framework == "accelerate":
@@ -191,7 +195,39 @@ def report_outputs(model):
     model.outputs.clear()
 
 
+def assign_nested_scale(model, index):
+    model.settings["scale"], model.temperature = 0.5 ** (index % 3), 1 + index % 2
+
+
+def decay_nested_scale(model, index):
+    model.settings["scale"] *= 0.5 if index else 1
+
+
+def assign_nested_scale_once(model, index):
+    if index == 1:
+        model.settings["scale"] = 0.5
+
+
+def assign_step_temperature(model, step_index):
+    model.temperature = 0.5 ** (step_index % 3)
+
+
 HOOKS = {
+    "nested epoch schedule": {"epoch_start": assign_nested_scale},
+    "nested step schedule": {"step_start": assign_nested_scale},
+    "nested epoch decay": {"epoch_start": decay_nested_scale},
+    "nested step decay": {"step_start": decay_nested_scale},
+    "nested in one epoch": {"epoch_start": assign_nested_scale_once},
+    "nested in one step": {"step_start": assign_nested_scale_once},
+    "nested from a count": {
+        "batch": lambda model: model.weight.item() > 0 and count_calls(model),
+        "step_start": lambda model, index: assign_nested_scale(model, model.count + index),
+    },
+    "step schedule": {"step_start": assign_step_temperature},
+    "logged step schedule": {
+        "step_start": assign_step_temperature,
+        "step_end": lambda model: print(model.temperature),
+    },
     "schedule and statistics": {
         "epoch_start": assign_temperature,
         "batch": lambda model: (count_calls(model), model.outputs.append(1)),
@@ -216,6 +252,72 @@ def test_hook_that_a_restart_does_not_repeat_is_refused(tmp_path, framework, hoo
     job = ScriptJob(tmp_path, run_framework)
     (result,) = job.run_groups(framework=framework, hooks=hooks)
     assert "undeclared state" in result
+
+
+@pytest.mark.parametrize(
+    ("framework", "hooks"),
+    [
+        ("transformers", "logged step schedule"),
+        ("transformers", "nested step schedule"),
+        ("transformers", "nested epoch schedule"),
+        ("lightning", "nested epoch schedule"),
+        pytest.param(
+            "accelerate", "nested epoch schedule", marks=mark_known_issue("no trial repeats it")
+        ),
+    ],
+)
+def test_schedule_in_a_start_hook_equals_the_plain_result(tmp_path, framework, hooks):
+    job, keywords = ScriptJob(tmp_path, run_framework), {"framework": framework, "hooks": hooks}
+    (result,) = job.run_groups(kill_steps=(2, 5, 8), **keywords)
+    check_promise("undeclared state" not in str(result), result)
+    assert result == job.run_plain(**keywords)
+
+
+def test_first_assignment_of_a_start_hook_holds_for_a_list_of_batches(tmp_path):
+    job = ScriptJob(tmp_path, run_framework, batches_per_step=2)
+    (result,) = job.run_groups(framework="transformers", hooks="step schedule")
+    assert not isinstance(result, str), result
+
+
+@pytest.mark.parametrize(
+    ("framework", "hooks", "kill_step"),
+    [
+        ("transformers", "nested step decay", 2),
+        ("transformers", "nested in one step", 2),
+        ("transformers", "nested from a count", 2),
+        ("transformers", "nested epoch decay", 8),
+        ("lightning", "nested epoch decay", 6),
+        ("lightning", "nested in one epoch", 8),
+    ],
+)
+def test_nested_value_that_a_start_hook_inherits_is_refused(tmp_path, framework, hooks, kill_step):
+    job = ScriptJob(tmp_path, run_framework)
+    (result,) = job.run_groups(kill_steps=(kill_step,), framework=framework, hooks=hooks)
+    assert "undeclared state" in result
+
+
+def assign_with_counting_callback(script):
+    """Return the calls that the callback has counted."""
+
+    class CountingCallback(transformers.TrainerCallback):
+        def __init__(self):
+            self.step_indexes = []
+
+        def on_step_begin(self, args, state, control, **_):
+            self.step_indexes.append(state.global_step)
+            model.settings["scale"] = torch.rand(()).item()
+
+    model, callback = test_trainer_scripts.Model(), CountingCallback()
+    model.settings = {"scale": 1.0}
+    model.weight.register_hook(lambda gradient: gradient * model.settings["scale"])
+    trainer = test_trainer_scripts.create_trainer(script, model, max_steps=5)
+    trainer.add_callback(callback)
+    trainer.train()
+    return callback.step_indexes
+
+
+def test_trial_of_a_start_hook_leaves_no_change_in_its_callback(tmp_path):
+    assert ScriptJob(tmp_path, assign_with_counting_callback).run_groups() == [[*range(5)]]
 
 
 @each_framework

@@ -135,6 +135,14 @@ class LoggedValues:
         if not is_dry_run:
             values["epoch_start"] = dict(self._collect_values(_EPOCH_START_HOOK)[:SLOT_COUNT])
 
+    @contextmanager
+    def discard_values(self) -> Iterator[None]:
+        self._results.log = lambda *_, **__: None
+        try:
+            yield
+        finally:
+            self._results.log = self._record_value
+
     def _is_restored(self, hook: str, name: str) -> bool:
         """Return whether `track_epoch_start` has replaced the calls for `name` in `hook`."""
         if hook != _EPOCH_START_HOOK or (restored := self._restored_start_values) is None:

@@ -282,7 +282,13 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
             loop.seed_epoch_start(step_index // self._epoch_step_count)
         else:
             self._initial_generators.restore_state()
-        self._call_callbacks(event)
+        owners = *self.callback_handler.callbacks, self.state, self.control
+        with loop.track_start_hook(event, owners, partial(self._run_callback_trial, event)):
+            self._call_callbacks(event)
+
+    def _run_callback_trial(self, event: str) -> None:
+        with nullcontext() if self._is_dry_run else self._replace_attribute("_is_dry_run", True):
+            getattr(self.callback_handler, event)(self.args, self.state, self.control)
 
     def _begin_dataset_epoch(self, loop: FrameworkLoop, epoch: int) -> None:
         loop.seed_epoch_start(epoch)  # For the dataset's `set_epoch`.

@@ -241,6 +241,13 @@ class ModuleScanner:
                 self._record_contents(list_public_attributes(self._parameters[path]), variables)
         return [*recorded, *filter(None, variables.values())]
 
+    def record_objects(self, objects: Iterable[object]) -> list[Variable]:
+        """Return variables with the current attributes of `objects`, and with their contents."""
+        variables: dict[int, Variable | None] = {}
+        for value in objects:
+            self._record_contents(getattr(value, "__dict__", None), variables)
+        return [*filter(None, variables.values())]
+
     def is_resettable(self, path: str) -> bool:
         variables = (variable for _, variable in self._contents.get(path, ()))
         return all(each.is_restorable or not each.is_changed() for each in variables)
@@ -262,6 +269,13 @@ class ModuleScanner:
         name, _, key = path.rpartition(".")
         entry = self._find_entry(path)
         (entry[0] if entry else vars(self.modules[name]))[key] = value
+
+    def is_edited_object(self, path: str) -> bool:
+        """Return whether the dirty `path` is still its initial dict or object with attributes."""
+        value, initial = self.get_value(path), self._entries.get(path)
+        if initial is None or value is not initial[2] or "_hooks" in initial[1]:
+            return False
+        return isinstance(value, dict) or self._has_visible_attributes(value)
 
     def has_mutable_value(self, path: str) -> bool:
         """A registry of hooks does not count, since every registration changes it."""
