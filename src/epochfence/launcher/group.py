@@ -144,6 +144,11 @@ class GroupSupervisor:
         return any(each.finished_step is not None for each in self._read_programs())
 
     @property
+    def has_joined_job(self) -> bool:
+        """The service may have failed before a status showed the connection."""
+        return self.health.has_connected or any(p.is_released for p in self._read_programs())
+
+    @property
     def has_refused_loop(self) -> bool:
         """Its restart tried to train beyond the saved step, on which it had closed that Replica."""
         return any(p.refused_after_step == self._watcher.saved_step for p in self._read_programs())

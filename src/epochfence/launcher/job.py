@@ -196,11 +196,10 @@ class Launcher:
         await wait_for_last_step(get_last_step, self._has_second_signal)
         return False
 
-    def _was_stopped_by_signal(self, group: GroupSupervisor) -> bool:
-        return bool(self._signals) and group.health.has_connected
-
     async def _find_storage_error(self, exited_at: float) -> str | None:
-        ended = (g for g in self._groups if g.has_ended_loop or self._was_stopped_by_signal(g))
+        ended = (
+            g for g in self._groups if g.has_ended_loop or (self._signals and g.has_joined_job)
+        )
         finished = (group.find_leader_directory() for group in ended)
         directories, status = list(filter(None, finished)), self._watcher.status
         is_drained = self._signals or (status and status.drained_groups)
