@@ -11,7 +11,7 @@ from jobs.support import TIMEOUT_SECONDS
 from epochfence.collective import CollectiveError, Topology, Tuning
 from epochfence.collective.frames import Kind
 from epochfence.collective.operation import Operation
-from epochfence.collective.slow_links import FAST_REPORT_INTERVAL, LinkReport, SlowLinks
+from epochfence.collective.slow_links import STEADY_REPORT_INTERVAL, LinkReport, SlowLinks
 from epochfence.protocol.records import InheritedSlices
 
 SIZE = 20_000
@@ -179,9 +179,9 @@ def test_link_that_becomes_slow_is_found_between_rare_reports(monkeypatch):
     )
     with create_cluster(Topology.DIRECT, 4) as cluster:
         cluster.set_epoch(1)
-        run_step(cluster, range(4), FAST_REPORT_INTERVAL - 2)
+        run_step(cluster, range(4), STEADY_REPORT_INTERVAL - 2)
         costs[1] = 1.0
-        steps = range(FAST_REPORT_INTERVAL - 1, FAST_REPORT_INTERVAL + 2)
+        steps = range(STEADY_REPORT_INTERVAL - 1, STEADY_REPORT_INTERVAL + 2)
         assert [run_step(cluster, range(4), step) for step in steps] == [set(), set(), {1}]
 
 

@@ -99,11 +99,17 @@ def test_selection_applies_to_later_steps_until_retries_fail(key, is_used):
 
 
 @pytest.mark.parametrize(
-    ("cost", "due_steps"), [(0, range(2, 17)), (0.1, [8, 16]), (1, range(2, 17))]
+    ("reports", "due_steps"),
+    [
+        (create_reports(8, {}, 0), range(2, 17)),
+        (create_reports(8, {3: 2}), range(2, 17)),
+        (create_reports(8, {3: 0.2}, 0.01), [4, 8, 12, 16]),
+        (create_reports(8, {3: 1.2}), [4, 8, 12, 16]),
+    ],
 )
-def test_fast_links_exchange_fewer_reports(cost, due_steps):
+def test_fast_or_equal_links_exchange_fewer_reports(reports, due_steps):
     member = SlowLinks(0)
-    member.record_reports((1, 0, 1, 0), create_reports(8, {}, cost), 1)
+    member.record_reports((1, 0, 1, 0), reports, 1)
     assert [s for s in range(2, 17) if member.is_report_due((1, 0, s, 0))] == list(due_steps)
 
 

@@ -29,8 +29,8 @@ MIN_BUSY_FRACTION = 0.5
 """The backward pass hides both gradients of a link that is less busy with its inputs."""
 SLOW_SAMPLE_COUNT, RECOVERY_SAMPLE_COUNT = 2, 6
 """A link must be slow, or fast again, in this many consecutive operations."""
-FAST_REPORT_INTERVAL = 8
-"""In steps. The reports would add 0.7 ms to each all-reduce on fast links."""
+STEADY_REPORT_INTERVAL = 4
+"""In steps. The reports add 0.7 ms to an all-reduce on fast links, and 2% on saturated ones."""
 HISTORY_LENGTH = 4
 """An epoch change or a retry undoes at most the last two steps."""
 
@@ -119,8 +119,8 @@ class _Selection(NamedTuple):
     step: int
     """That of the operation whose reports gave `slow_groups`."""
     slow_groups: GroupSet
-    is_fast: bool
-    """Links were measured, and none had the cost of a slow one."""
+    is_steady: bool
+    """Links were measured, and none was slow or had the cost of a slow one."""
 
 
 class SlowLinks:
@@ -153,7 +153,7 @@ class SlowLinks:
 
     def is_report_due(self, key: OperationKey) -> bool:
         selection, (_, _, step, phase) = self._find_selection(key), key
-        return not (phase or (selection and selection.is_fast and step % FAST_REPORT_INTERVAL))
+        return not (phase or (selection and selection.is_steady and step % STEADY_REPORT_INTERVAL))
 
     def get_own_report(self, *, is_slow: bool) -> LinkReport:
         """Return the recent values that most favor the member's present role."""
@@ -182,5 +182,7 @@ class SlowLinks:
             action = "no slice: its link is slow" if self._group in slow_groups else "a slice again"
             logger.info("in the all-reduce after step %d, this rank owns %s", step, action)
         self.discard_selections(step)
-        is_fast = 0 < max(report.cost for report in reports.values()) < MIN_SLOW_COST_SECONDS
-        self._selections.append(_Selection(epoch, attempt, step, slow_groups, is_fast))
+        costs = [report.cost for report in reports.values()]
+        slow_cost = max(MIN_SLOW_COST_SECONDS, ENTRY_THRESHOLDS.cost_ratio * median_low(costs))
+        is_steady = not slow_groups and 0 < max(costs) < slow_cost
+        self._selections.append(_Selection(epoch, attempt, step, slow_groups, is_steady))
