@@ -276,6 +276,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A malformed export header exhausted memory](export-header-memory.md)
 - [A paused export blocked every rollback](paused-export-blocked-rollback.md)
 - [A paused export kept a shrink's removed groups running](silent-export-kept-removed-groups.md)
+- [A resumed step repeats its warm-up](resume-step-repeats-its-warmup.md)
 - [A resume waited 30 s before it started its copy](resume-waited-before-its-copy.md)
 - [A rollback deleted the checkpoint of a running export](rollback-during-an-export.md)
 - [A rollback waited for an export that a crashing group could not serve](rollback-waits-for-crashing-groups-export.md)

@@ -38,17 +38,8 @@ If the pool has a disk of the job, that wait now counts from the last report of 
 A pool of 16 real launchers (8 x 2 on 2 cores, one group absent, a copy of about 25 s) took 47.2 s in one run, and its history passed the checker. Its launchers needed 12.5 s for a proof, the wait ended 30 s later, and
 the removal of the absent group took another 3 s. Groups for which a term has waited now get no grace period, which leaves 0.5 s of that.
 
-## Open: the warm-ups follow the copy
-
-With a computation of 5 s, the copy ended and the epoch began at 44.4 s. Two warm-ups then ran until 54.5 s, so the first step's computation ended at 59.5 s, and the script's step at 64.5 s. That misses the target of 55 s by the warm-ups' 10 s.
-
-| Idea | Why it was not built |
-|---|---|
-| Warm up during the copy. | The check repeats a step on the job's state, which has not arrived. On the initial state it would miss whatever depends on the state, and give the program a step that does not match its weights. |
-| Skip the check if the same program has passed it before. | A counter or generator that a program first uses in a later step is only found by the check of a resume. |
-| Let one group outside the epoch run the check. | Steps would be saved before its verdict. |
-| Use the real step as the second repetition. | It saves one computation, and looks safe if the comparison precedes the release of the withheld gradient. It changes the rank's submission, and there was no time to verify that. |
-
 **Tests.** `testing/simulator/cold_start_checks.py` checks every effect of a waiting service in all seeds and scenarios. `tests/scenarios/test_provisional_heals.py` has late steps, a late acknowledgement, an export, a drain, a stop and a force during the wait.
 
 **Cost.** A small state still waits 30 s. With a lost log, the adoption aborts the transfers once, and the learners keep their data.
+
+The warm-ups that follow the copy have [their own entry](resume-step-repeats-its-warmup.md).

@@ -29,6 +29,10 @@ class ScaledTrainer(Trainer):
     def group_generator(self):
         return np.random.default_rng(self.group)
 
+    def is_restart(self, step):
+        """Return whether this is one of the first two computations of a restarted process."""
+        return self.computation_count <= 2 and step.index > 1
+
     def compute_gradients(self, step):
         self.computation_count += 1
         scales = {
@@ -40,6 +44,8 @@ class ScaledTrainer(Trainer):
             "group_generator": 1 + self.group_generator.random(),
             "noise": 1 + np.random.default_rng().random(),
             "first_computation": 1 + (self.computation_count == 1),
+            "every_warmup": 1 + step.is_warmup,
+            "first_batch_non_finite": np.nan if self.is_restart(step) else 1,
             "one_wrong_warmup": 1 + (step.is_warmup and self.computation_count == 1),
         }
         self.contribution_count += not step.is_warmup
@@ -141,13 +147,21 @@ def test_new_job_tells_noise_from_a_generator_that_is_seeded_once(create_job, so
         assert all("ProgramRefusedError: the program has undeclared state" in log for log in logs)
 
 
+def assert_no_contribution(job, start_time, group):
+    """The step that repeats the first warm-up may be computed, but is never saved."""
+    computed = job.get_events("compute", start_time, group=group, rank=0)
+    steps = [event for event in computed if not event.is_warmup]
+    assert steps in ([], computed[1:2])
+    assert all(event.index < computed[0].index for event in job.get_events("saved"))
+
+
 def test_stalled_job_refuses_an_own_counter(start_job):
     job = start_job(ScaledTrainer, source="all_computations", min_replicas=3)
     job.wait_for_more_steps()
     job.kill(*job.get_members(2))
     start_time = time.time()
     assert "with different results" in job.run_until_error(*job.get_members(2))
-    assert not job.get_events("compute", start_time, group=2, is_warmup=False)
+    assert_no_contribution(job, start_time, group=2)
 
 
 @pytest.mark.parametrize(
@@ -223,7 +237,83 @@ def test_resumed_job_with_own_counter_saves_no_step(start_job, source, group_cou
     assert all(exit_code != 0 for exit_code in job.wait_for_exit(*members))
     for group in range(group_count):
         assert "with different results" in job.get_members(group)[0].read_log()
-    assert not job.get_events("compute", start_time, is_warmup=False)
+        assert_no_contribution(job, start_time, group)
+
+
+def cut_power(job):
+    """A service that sees the members exit suspects their batches, which no warm-up then uses."""
+    job.wait_for_more_steps(4)
+    job.kill(*job.services)
+    job.kill(*job.get_all_members())
+    job.start(*job.services)
+    return time.time()
+
+
+@pytest.mark.parametrize("group_size", [1, 2])
+def test_step_that_differs_from_its_warmup_is_not_saved(start_job, group_size):
+    job = start_job(ScaledTrainer, source="all_computations", group_count=1, group_size=group_size)
+    start_time = cut_power(job)
+    for member in (members := job.get_all_members()):
+        job.start(member)
+        member.is_exit_expected = True
+    assert 0 not in job.wait_for_exit(*members)
+    assert "with different results" in members[0].read_log()
+    assert job.get_events("compute", start_time, is_warmup=False)
+    assert_no_contribution(job, start_time, group=0)
+
+
+@pytest.mark.parametrize("source", ["seeded_generator", "noise"])
+def test_step_that_differs_from_its_warmup_needs_only_one_restart(start_job, source):
+    job = start_job(ScaledTrainer, source=source, group_count=1)
+    start_time, (member,) = cut_power(job), job.get_all_members()
+    assert "RestartRequiredError" in job.run_until_error(member)
+    assert job.get_events("compute", start_time, is_warmup=False)
+    assert_no_contribution(job, start_time, group=0)
+    if source == "noise":
+        job.start(member)
+        job.wait_for_more_steps()
+    else:
+        assert "ProgramRefusedError" in job.run_until_error(member)
+
+
+def resume_group(job, **attributes):
+    """Return `is_warmup` of each computation of the first step after a restart of group 0."""
+    start_time = cut_power(job)
+    for member in job.get_members(0):
+        job.set_trainer(member, **attributes)
+    job.start(*job.get_members(0))
+    first = job.wait_for_event("compute", start_time, group=0, rank=0)
+    job.wait_for_event("saved", start_time, group=0, rank=0, index=first.index)
+    events = job.get_events("compute", start_time, group=0, rank=0, index=first.index)
+    return [event.is_warmup for event in events]
+
+
+@pytest.mark.parametrize(
+    ("source", "group_size", "expected"),
+    [
+        ("step", 1, [True, False]),
+        ("step", 2, [True, False]),
+        ("first_computation", 2, [True, False, True, False]),
+    ],
+)
+def test_resume_takes_its_step_as_the_second_repetition(start_job, source, group_size, expected):
+    job = start_job(ScaledTrainer, source=source, group_count=1, group_size=group_size)
+    assert resume_group(job) == expected
+
+
+def test_resume_repeats_the_warmups_of_a_program_whose_steps_differ_from_them(start_job):
+    job = start_job(ScaledTrainer, source="every_warmup", first_scaled_step=1, group_count=1)
+    assert resume_group(job) == [True, True, False]
+
+
+def test_resume_repeats_the_warmups_of_a_changed_program(start_job):
+    job = start_job(ScaledTrainer, group_count=1)
+    assert resume_group(job, factor=2.0) == [True, True, False]
+
+
+def test_non_finite_step_does_not_end_the_check(start_job):
+    job = start_job(ScaledTrainer, source="first_batch_non_finite", group_count=1)
+    assert resume_group(job) == [True, False, True, True, False]
 
 
 @pytest.mark.parametrize("source", ["step", "all_computations"])
@@ -265,7 +355,7 @@ def test_second_resume_tells_noise_from_a_generator_that_is_seeded_once(
             job.start(member)
             member.is_exit_expected = True
         assert 0 not in job.wait_for_exit(*members)
-        assert not job.get_events("compute", start_time, is_warmup=False)
+        assert_no_contribution(job, start_time, group=0)
         return members[0].read_log()
 
     assert "RestartRequiredError" in resume_until_error()
@@ -292,6 +382,7 @@ def test_noisy_program_restarts_once_although_the_contributor_count_has_changed(
     path.write_text(json.dumps(record))
     job.start(member)
     job.wait_for_event("compute", time.time(), is_warmup=False)
+    job.wait_for_more_steps()
 
 
 @pytest.mark.parametrize(("source", "group_count"), [("step", 1), ("group", 2)])
@@ -303,7 +394,8 @@ def test_correct_program_resumes(start_job, source, group_count):
     job.start(*job.get_all_members())
     first = job.wait_for_event("compute", start_time, group=0, is_warmup=False)
     warmups = job.get_events("compute", start_time, group=0, is_warmup=True)
-    assert len(warmups) == 2
+    # The step is the second repetition, unless the kill has made its batch a suspect.
+    assert len(warmups) == (1 if warmups[0].batch_index == first.batch_index else 2)
     assert {(event.index, event.state_index) for event in warmups} == {
         (first.index, first.index - 1)
     }

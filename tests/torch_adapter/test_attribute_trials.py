@@ -753,6 +753,6 @@ def test_lost_variable_is_indistinguishable_from_a_correct_program(tmp_path, mon
         submissions.append([])
         ChangedVariable(last_step).run_job(tmp_path / str(last_step), 2)
         results.append(ChangedVariable(last_step).run_job(tmp_path / str(last_step), 4))
-    assert len(submissions[0]) == 8 and submissions[0] == submissions[1]
+    assert len(submissions[0]) == 7 and submissions[0] == submissions[1]
     assert_plain_result(results[0], lambda: ChangedVariable(2), 4)
     assert not results[1]["0.weight"].equal(ChangedVariable().run_plain(4)["0.weight"])

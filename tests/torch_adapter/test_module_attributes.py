@@ -108,7 +108,7 @@ def test_resume_exposes_no_earlier_state(tmp_path):
     )
     program.run_job(tmp_path, 3)
     (expected := Program()).run_plain(2)
-    assert [index for index, _ in observed] == [3, 3, 3]
+    assert [index for index, _ in observed] == [3, 3]
     for name, value in expected.model.state_dict().items():
         assert all(state[name].equal(value) for _, state in observed)
 

@@ -159,6 +159,7 @@ class GroupContext:
         self.finished_step = NO_STEP
         self.stop = Stop()
         self.has_computed = self.knows_saved_step = False
+        self.has_matching_warmups = False
         self.has_warmup_check = self.is_check_due = self.has_passed_check = False
         self.last_member_step = NO_STEP
         """The last step that this leader has saved as a member."""

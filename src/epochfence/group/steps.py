@@ -369,7 +369,12 @@ class StepDriver:
         return failed
 
     def _start_compute(
-        self, step: int, batch_list: tuple[int, ...], continued: Gradient | None = None
+        self,
+        step: int,
+        batch_list: tuple[int, ...],
+        continued: Gradient | None = None,
+        *,
+        is_repetition: bool = False,
     ) -> Gradient:
         """Compute what `continued` lacks of `batch_list`, but a batch that has failed alone."""
         context, schedule = self._context, self._schedule
@@ -391,6 +396,7 @@ class StepDriver:
             further_batch_indexes=tuple(further),
             keeps_sum=keeps_sum,
             continues_sum=continued is not None,
+            is_repetition=is_repetition,
         )
         context.broadcast_command(command)
         indexes = tuple(sorted((*summed, *(failed or missing))))
@@ -409,12 +415,26 @@ class StepDriver:
             is_reproducible=schedule.is_reproducible,
         )
 
+    def _may_repeat_as_step(self, batch_list: tuple[int, ...]) -> bool:
+        """Return whether the step itself may be the second repetition, which saves a warm-up."""
+        if not (self._context.has_matching_warmups and len(batch_list) == 1 and self.step > 1):
+            return False
+        schedule = self._schedule
+        return not (find_suspect(schedule, batch_list[0]) or is_step_audited(schedule, self.step))
+
     def _repeat_warmup(self, batch_list: tuple[int, ...]) -> None:
         """In a new job no batch is known to work, and a crash is blamed on the group's own."""
         step, batch_index = self.step, select_warmup_batch(self._schedule, self.step)
         if step == 1 and self._check.phase is CheckPhase.REPETITION_DUE:
             failed = self._announce_failed_batch(step, batch_list) if len(batch_list) > 1 else []
             batch_index = min(failed or batch_list)
+        elif self._may_repeat_as_step(batch_list):
+            batch_index = batch_list[0]
+            if self._check.may_compare_step(step, self._describe_warmup(batch_index)):
+                self._gradient = self._start_compute(step, batch_list, is_repetition=True)
+                self._check.compare_step(self._gradient.computed.request_id)
+        if self._check.compared_request_id and self._check.phase is CheckPhase.REPETITION_DUE:
+            self._gradient = None  # A warm-up aborts a step that has differed from the first one.
         self._check.repeat_warmup(step, self._describe_warmup(batch_index))
 
     def _start_probe(self, group: int) -> None:
@@ -523,6 +543,10 @@ class StepDriver:
             if not context.has_computed:
                 return
         if self._gradient and self._is_gradient_rejected():
+            if self._gradient.computed.request_id == self._check.compared_request_id:
+                # Non-finite results show no difference, so the check starts again.
+                context.is_check_due, context.has_matching_warmups = True, False
+                self._check = MemberCheck(context)
             if self._is_closing or not self._is_held:
                 self._report_outcome(
                     GradientRejected(*self.attempt_order, self._gradient.is_outlier)

@@ -1,8 +1,9 @@
 """Decides whether a process's steps depend on the earlier steps of that process. No I/O.
 
-Every computation of the check is a warm-up on the job's current state. A result that changes in
-one direction when it is repeated shows undeclared state. Any other difference may be noise or
-depend on the group, so it counts only if two processes with equal histories have identical results.
+Every computation of the check is a warm-up on the job's current state, or a step that is reduced
+only if it equals one. A result that changes in one direction when it is repeated shows undeclared
+state. Any other difference may be noise or depend on the group, so it counts only if two processes
+with equal histories have identical results.
 """
 
 from collections.abc import Callable
@@ -143,6 +144,25 @@ class MemberCheck(_RepetitionCheck):
         super().__init__(
             context, CheckPhase.REPETITION_DUE if context.is_check_due else CheckPhase.ENDED
         )
+        self._requested: list[tuple[int, Warmup]] = []
+        """The step and the inputs of each repetition so far."""
+        self.compared_request_id: int | None = None
+        """That of the step's computation, if it has served as a repetition."""
+
+    def repeat_warmup(self, step: int, warmup: Warmup) -> None:
+        if self.phase is CheckPhase.REPETITION_DUE:
+            self._requested.append((step, warmup))
+        super().repeat_warmup(step, warmup)
+
+    def may_compare_step(self, step: int, inputs: Warmup) -> bool:
+        """Return whether the only repetition so far has had `inputs`, which are those of `step`."""
+        is_due = self.phase is CheckPhase.REPETITION_DUE and self.compared_request_id is None
+        return is_due and self._requested == [(step, inputs)]
+
+    def compare_step(self, request_id: int) -> None:
+        """Take the results of the step's computation `request_id` as the second repetition."""
+        self.phase, self.compared_request_id = CheckPhase.REPEATING, request_id
+        self._results = Gather(request_id, self._context.group_size)
 
     def is_required(self, step: int) -> bool:
         """Return whether the check must precede a contribution to `step`, as in a new job."""

@@ -91,6 +91,8 @@ class Compute(Message, frozen=True):
     is_reproducible: bool = False
     is_audited: bool = False
     """Computed has the digest of the gradient of `batch_index`."""
+    is_repetition: bool = False
+    """This step repeats the previous warm-up of the check, and also answers WarmupCompared."""
     further_batch_indexes: tuple[int, ...] = ()
     keeps_sum: bool = False
     """The group has several batches in this step, and a further Compute may add others."""
@@ -322,6 +324,8 @@ class RankDescription(Record, frozen=True):
     has_finished: bool = False
     """Its Replica has received a Finish."""
     has_warmup_check: bool = False
+    has_matching_warmups: bool = False
+    """A warm-up of this program has had the result of a step with the same inputs."""
 
 
 class LinkPosition(Record, frozen=True):

@@ -180,6 +180,7 @@ class RankExecutor:
             applied_step=self._machine.applied_step,
             has_finished=self._has_finished,
             has_warmup_check=self.warmup_check.is_enabled,
+            has_matching_warmups=self.warmup_check.has_matching_warmups,
         )
 
     def find_implicit_data(self) -> ImplicitData | None:

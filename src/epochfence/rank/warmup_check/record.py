@@ -23,6 +23,8 @@ class CheckRecord(msgspec.Struct, frozen=True):
     """Two new processes have computed different results from the same inputs."""
     do_members_differ: bool = False
     """A probe has shown noise or a dependence on the group, so another one would only cost time."""
+    has_matching_warmups: bool = False
+    """A warm-up has had the result of a step, so a step may serve as a warm-up's repetition."""
     format: int = FORMAT_VERSION
 
 

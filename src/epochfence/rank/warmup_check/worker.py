@@ -63,6 +63,7 @@ class WarmupCheckWorker:
         self._has_partial_warmups = settings.has_partial_warmups
         self._path, self._program_digest = settings.data_directory / FILE_NAME, ""
         self._record_lock, self._do_members_differ = threading.Lock(), False
+        self.has_matching_warmups = False
         self._stored_inputs: ComputationInputs | None = None
         """Those of the previous process's first repetition."""
         if self.is_enabled:
@@ -72,6 +73,7 @@ class WarmupCheckWorker:
                 if record.refusal:
                     raise ProgramRefusedError(f"{record.refusal} (recorded in {self._path})")
                 self._do_members_differ = record.do_members_differ
+                self.has_matching_warmups = record.has_matching_warmups and not record.is_noisy
                 if record.first_repetition:
                     self._stored_inputs = record.first_repetition.inputs
         self._tensor_names: list[str] | None = None
@@ -130,13 +132,30 @@ class WarmupCheckWorker:
         if self._tensor_names is None:
             self._tensor_names = sample.select_tensors()
         self._history.append(_Computation(command, checksum, sample))
-        if command.is_check and command.probed_group is None:
+        if command.is_repetition or (command.is_check and command.probed_group is None):
             self._finish_repetition(self._history[-1])
+        elif not command.is_warmup and self._follows_repetition():
+            self._compare_step(self._history[-1].encode_sample())
+
+    def _follows_repetition(self) -> bool:
+        previous = self._history[-2].command if len(self._history) > 1 else None
+        return previous is not None and (previous.is_check or previous.is_repetition)
+
+    def _compare_step(self, own: ResultSample) -> None:
+        """A new job repeats the inputs of its first step, which shows whether the two match."""
+        if self._repetitions and self._repetitions[-1].inputs == own.inputs:
+            self._record_match(not samples.describe_differences(self._repetitions[-1], own))
+
+    def _record_match(self, is_match: bool) -> None:
+        if is_match != self.has_matching_warmups and not self._has_partial_warmups:
+            self.has_matching_warmups = is_match
+            self._update_record(has_matching_warmups=is_match)
 
     def _finish_repetition(self, computation: _Computation) -> None:
         own = computation.encode_sample()
-        is_continued = len(self._history) > 1 and self._history[-2].command.is_check
-        earlier = self._repetitions if is_continued else []
+        if computation.command.is_repetition:
+            self._compare_step(own)
+        earlier = self._repetitions if self._follows_repetition() else []
         self._repetitions = [*(sample for sample in earlier if sample.inputs == own.inputs), own]
         outcome, differences = samples.classify_repetitions(self._repetitions)
         self._send_reply(ranks.WarmupCompared(computation.command.request_id, outcome, differences))
@@ -225,6 +244,8 @@ class WarmupCheckWorker:
                 is_exact = not isinstance(command, ranks.CompareWarmup)
                 is_equal = first == second if is_exact else not differences
                 outcome = CheckOutcome.EQUAL if is_equal else CheckOutcome.DIFFERENT
+            if isinstance(command, ranks.CompareWarmup) and outcome is CheckOutcome.EQUAL:
+                self._record_match(True)
             details = "".join(f", {difference}" for difference in differences)
             name = type(command).__name__
             logger.info("warm-up check: %s is %s%s", name, outcome.name.lower(), details)
