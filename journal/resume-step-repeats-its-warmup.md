@@ -26,3 +26,7 @@ A non-finite step starts the check again. Frameworks, audited steps, lists of ba
 ## Not built: waiting for transfers that are about to end
 
 The cluster's first epoch had 145 of 248 groups. The others' copies were 1 to 2 s from their end, and they joined 22 s later. Waiting for them would gain about 7 s of the whole job's work per power loss, but add those 2 s to the time that P5 limits.
+
+## A flaky test, found on the way
+
+The `noise` source of `test_warmup_check.py` was one random number, so two of three repetitions agreed within 0.1% in about 1% of the processes, which then passed as deterministic. It now has three independent numbers.

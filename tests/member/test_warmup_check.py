@@ -42,7 +42,8 @@ class ScaledTrainer(Trainer):
             "group": self.group + 1,
             "seeded_generator": 1 + self.generator.random(),
             "group_generator": 1 + self.group_generator.random(),
-            "noise": 1 + np.random.default_rng().random(),
+            # Two single values would agree within the tolerance in 0.3% of the comparisons.
+            "noise": 1 + np.random.default_rng().random(3),
             "first_computation": 1 + (self.computation_count == 1),
             "every_warmup": 1 + step.is_warmup,
             "first_batch_non_finite": np.nan if self.is_restart(step) else 1,
