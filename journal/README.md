@@ -607,6 +607,9 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### Other
 
+- [A late inventory counted as empty](late-inventory-counted-as-empty.md)
+- [First copies shared the link with further copies](first-copies-shared-the-link.md)
+- [Operands exceeded the frame limit](operands-exceeded-the-frame-limit.md)
 - [A test of relayed repairs raced with a timeout](relay-test-raced-with-a-timeout.md)
 - [A URL became a local directory](urls-as-paths.md)
 - [A change next to `break` was dropped](change-at-break-dropped.md)
