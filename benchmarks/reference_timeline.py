@@ -63,8 +63,8 @@ def read_process(path: Path) -> Process:
     steps: dict[int, dict[str, float]] = defaultdict(dict)
     requested_steps = {}
     header, *lines, _ = path.read_bytes().split(b"\n")
-    started_at = json.loads(header)["time"]
-    start_times = {"replica_created": started_at}
+    created_at = json.loads(header)["time"]
+    start_times = {"replica_created": created_at}
     for line in lines:
         if b'"kind":"command"' not in line[:60] and b'"kind":"reply"' not in line[:60]:
             continue
@@ -96,7 +96,7 @@ def read_process(path: Path) -> Process:
     for events in steps.values():
         if "update_applied" in events and "compute_seconds" in events:
             events["computed"] = events["update_applied"] + events["compute_seconds"]
-    return Process(path.parents[1].name, started_at, dict(steps), start_times)
+    return Process(path.parents[1].name, created_at, dict(steps), start_times)
 
 
 def get_percentiles(values: object, *percentiles: int) -> dict[str, float]:

@@ -121,3 +121,6 @@ Does a job of 256 x 8 save a step within 60 s after a power loss from which 3% o
 
 One machine cannot answer that. The 2,048 members and their launchers need about 400 GB, and over 2,000 CPU seconds just to start, which is more than the whole 60 s on 32 cores. With four members per core, the start
 takes under 10 s, so 64 machines of 8 cores and one for the service are the smallest cluster whose own start does not decide the answer. Each member gets its own launcher. The shards are small, and a rate limit makes their copy take 40 s.
+
+A first run on those 64 machines showed that I had underestimated the start. It took 11 s with fixed indexes and 15 s in a pool, since each member also has a launcher and a watchdog. That decides the answer, so the resumes
+are repeated on 128 machines. The steps under crashes need no fast start, and stay on 64.
