@@ -131,6 +131,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A model that was saved before a `break` was one step old](break-saved-previous-model.md)
 - [A restart before a statistic's first read was refused](statistic-refused-before-its-first-read.md)
 - [A step hook's probe copied an unrelated global](probe-copied-unrelated-global.md)
+- [Assignments in start hooks were refused](start-hook-assignments-were-refused.md)
 - [Fixed shards that draw noise were refused](noisy-shards-were-refused.md)
 - [The observing property crashed programs](observing-property-crashed-programs.md)
 - [The record of attributes named unchanged layers](attribute-record-named-unchanged-layers.md)

@@ -10,12 +10,17 @@ import sys
 import time
 import weakref
 import zlib
-from contextlib import contextmanager, nullcontext
+from contextlib import closing, contextmanager, nullcontext
 
 import numpy as np
 import pytest
 import torch
-from jobs.known_issues import BrokenPromiseError, check_promise, mark_known_issue
+from jobs.known_issues import (
+    BrokenPromiseError,
+    check_promise,
+    mark_known_issue,
+    parametrize_trigger,
+)
 from torch import nn
 from torch.utils.checkpoint import checkpoint
 from torch_adapter.test_differential import Program
@@ -25,6 +30,7 @@ from epochfence.errors import ConfigurationError
 from epochfence.testing.cluster import Cluster
 from epochfence.torch import Replica
 from epochfence.torch.checks import step_trials
+from epochfence.torch.checks.attribute_accesses import AccessRecorder
 from epochfence.torch.checks.attribute_record import decode_record
 
 
@@ -711,6 +717,18 @@ def test_module_with_a_watched_mode_can_be_scripted(tmp_path):
                 with replica.use_saved_state():
                     assert torch.jit.script(model[2].eval())(torch.ones(2)).equal(torch.ones(2))
     assert "__overloads__" not in str(decode_record(read_record(replica), None, ["model.2"]))
+
+
+@parametrize_trigger("fullgraph", False, True, "Dynamo sees the observing property")
+def test_compiled_code_reads_the_class_default_of_a_watched_attribute(fullgraph):
+    torch.compiler.reset()
+    scale = torch.compile(lambda x: x * GainBlock.gain, backend="eager", fullgraph=fullgraph)
+    with closing(AccessRecorder({"model": GainBlock(2, 2)})) as recorder:
+        recorder.watch_attributes(["model.gain"])
+        try:
+            assert scale(torch.ones(())) == 1
+        except torch._dynamo.exc.Unsupported as error:
+            raise BrokenPromiseError(error) from error
 
 
 def read_record(replica):
