@@ -113,7 +113,7 @@ two fixes were not measured alone at this size, and the silent connections remai
 
 The slowest link does. Every member sends and receives two gradients, whatever its speed, so the step cannot be shorter than 28 s here, although the median link needs 14 s.
 A member that owns no slice would need only one gradient each way, which would hide any link of at least half the median's rate. That needs the groups to agree on new slices between two steps, and the slow
-rows changed every few steps. It was not built. A pool replaces a machine that stays slow, but this job had fixed indexes.
+rows changed every few steps. It was built for 0.7.0 (all-reduce-tail.md), but has not run on these machines. A pool replaces a machine that stays slow, but this job had fixed indexes.
 
 ## The question for 0.7.0
 
