@@ -36,6 +36,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Stopping a run](stopping.md)
 - [The disk of an incomplete group votes](voters.md)
 - [The reconnect storm with encryption](reconnect-storm.md)
+- [The restart of a service of 1,000 groups](restart-of-1000-groups.md)
 - [The service with thousands of groups](many-groups.md)
 - [The time of a cold start](cold-start.md)
 - [Three kinds of hang went undetected](undetected-hangs.md)
