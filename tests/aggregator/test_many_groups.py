@@ -6,10 +6,12 @@ import signal
 import sys
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from epochfence.group.leader import Leader
 from epochfence.launcher.rendezvous import RendezvousClient
 from epochfence.launcher.watcher import StatusWatcher
 from epochfence.member.settings import load_settings
@@ -228,3 +230,10 @@ def test_messages_in_a_tunnel_wait_for_the_last_direct_one(is_tunnel_closed):
     service.handle_move(direct, move)
     assert received == ["early", *["closed"] * is_tunnel_closed]
     assert direct.messages == [move, "closed"]
+
+
+@pytest.mark.parametrize("is_aggregated", [False, True])
+def test_recall_ends_only_a_session_behind_an_aggregator(is_aggregated):
+    link = SimpleNamespace(is_aggregated=is_aggregated, connection=RecordingLink())
+    Leader.leave_aggregator(SimpleNamespace(_sessions={0: link}))
+    assert link.connection.messages == ["closed"] * is_aggregated

@@ -6,6 +6,8 @@ import pytest
 
 from epochfence.protocol.records import Address
 from epochfence.repair.server import ResultServer
+from epochfence.transport import handshake
+from epochfence.transport.credentials import Credentials
 from epochfence.transport.listener import accept_clients
 from epochfence.transport.sockets import create_listener
 
@@ -14,6 +16,8 @@ TOKEN = "token"
 
 @pytest.fixture
 def serve_results():
+    # A member has stretched its token before any repair, so that counts toward no timeout.
+    handshake._create_state(Credentials(TOKEN), b"")
     loop = asyncio.new_event_loop()
     (thread := threading.Thread(target=loop.run_forever)).start()
 

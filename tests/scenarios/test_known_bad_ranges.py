@@ -10,4 +10,5 @@ def test_job_passes_a_long_range_of_bad_batches(batch_count):
     saved_step = get_status(runner).saved_step
     runner.run_script("sleep 60")
     status = get_status(runner)
+    assert status.stall_kind in (None, "bad_batches", "non_finite_gradients")
     check_promise(status.saved_step > saved_step, status.stall_reason)

@@ -1,6 +1,7 @@
 """Admissions of a learner that is slower than the job, and by a service with a slow disk."""
 
 import pytest
+from jobs.known_issues import check_promise, mark_known_issue
 from msgspec.structs import replace
 from scenarios.scripted_job import create_value, recover_job
 from scenarios.test_service_messages import start_learner
@@ -112,6 +113,16 @@ def test_very_slow_learner_leaves_the_job_its_speed_and_is_admitted_once_it_is_f
     cluster._replay_seconds = 0.01
     while LEARNER not in cluster.job.epoch.groups:
         assert run_until(cluster, cluster.job.now + 0.01) and cluster.job.now < 180
+
+
+@mark_known_issue("no boundary waits for a learner that exceeds 3 s and three steps per update")
+@pytest.mark.parametrize(("job_type", "update_seconds"), [(SlowLinkJob, 4), (HealingJob, 16)])
+def test_learner_with_a_very_slow_link_or_update_gains_on_the_job(job_type, update_seconds):
+    cluster, lags = job_type(update_seconds), []
+    for deadline in (60, 120, 180):
+        next_step = run_until(cluster, deadline)
+        lags.append(next_step - cluster.job.heartbeat_fields[LEARNER]["heal_progress"].step)
+    check_promise(lags[2] < lags[1] < lags[0], lags)
 
 
 def test_very_slow_learner_is_admitted_if_the_job_needs_it():

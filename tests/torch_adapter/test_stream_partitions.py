@@ -5,6 +5,7 @@ from functools import partial
 import numpy as np
 import pytest
 import torch
+from jobs.known_issues import check_promise, parametrize_trigger
 from torch_adapter.test_loader import create_loader
 from torch_adapter.test_replica import cluster as cluster
 from torch_adapter.test_stateful_streams import CountingStream, train_steps
@@ -213,6 +214,19 @@ class SampledSource(CountingStream):
 )
 def test_streams_that_only_seeds_distinguish_have_different_samples(create_stream):
     loader = create_loader(create_stream, BATCH_SIZE, stream_count=STREAM_COUNT)
+    assert len({tuple(loader.load_batch(index)[0].tolist()) for index in range(8)}) == 8
+
+
+@parametrize_trigger("has_common_seed", False, None, "they look like the shards of one shuffle")
+def test_streams_with_their_own_sources_and_seeds_are_admitted(has_common_seed):
+    def create_stream(index, _):
+        return declare_seed(SampledSource, has_common_seed)(index % 2, seed=index // 2)
+
+    try:
+        loader = create_loader(create_stream, BATCH_SIZE, stream_count=STREAM_COUNT)
+    except ConfigurationError as error:
+        check_promise("has_common_seed" not in str(error), error)
+        raise
     assert len({tuple(loader.load_batch(index)[0].tolist()) for index in range(8)}) == 8
 
 
