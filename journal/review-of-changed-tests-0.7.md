@@ -114,3 +114,51 @@ The new test does not assert that the restart writes the checkpoint, and exit co
 A model reviewer, who read the change and ran nothing, finds the tests in `tests/repair/test_relays.py` wrong only in assuming that ten members in one loaded interpreter deliver their inventories within 1 s, while their assertion exposed real product behavior: `_run_round` sets `is_result_lost` for an inventory that is merely late.
 The tests are now **weaker** and the change does not meet the rule, since it keeps the assertions but raises `INVENTORY_TIMEOUT_SECONDS` from 1 s and `SILENCE_TIMEOUT_SECONDS` from 2 s to 60 s, so a relayed repair whose sources stall for many seconds passes, and the reported failure justifies only the first override.
 Other tests in `test_download.py` use the default values with at most three sources, but the reviewer found none that requires either timeout to expire (`test_silent_source_does_not_prevent_the_repair` proceeds after `LATE_INVENTORY_SECONDS`, and the second-failure test in `test_interrupted_reduce.py` kills its paused source), so either the system should distinguish a late inventory from a lost result, or the override should be limited to the inventory timeout and accompanied by tests of a relay with a delayed source and a silent source at the default values.
+
+## Verdicts on the changes after bea6eea1
+
+A model reviewer, who wrote none of the changes, read every change in `tests`, `scenarios`, `src/epochfence/testing` and `docs`
+from bea6eea1 to **18cb6ef8**, and the fixture of bea6eea1 itself. No scenario file, checker rule or simulator excuse has changed.
+A *mutation* is one changed line of the product. Nobody has reviewed the reviewer's own changes, which add checks and move one setup step.
+
+### Weaker
+
+| Change | What was lost | Restored as |
+|---|---|---|
+| dd667a39 replaced `test_learner_with_a_very_slow_link_or_update_gains_on_the_job`, and widened the limit in `docs/guarantees.md` | The old test was right for 0.6.0's promise. A learner that needs more than both 3 s and three steps per update now stays out for as long as it is that slow; before, that took `--progress-timeout`. At 4 s per update, its lag was 220, 445 and 722 steps after 1, 2 and 3 minutes. The new test of a job that needs it has a lag of a few steps. With 425, the scripted job was still stalled after 80 s, and had offered no newer snapshot. That script has no retention, which may start a new copy in a real job. The old rule cost speed instead, so this is a trade and no fix. | Expected failure under the old name, and a known issue |
+| `test_recall_ends_a_session_unless_its_leader_was_stalled` was deleted | The service's probe rightly replaces the two cases of a stalled leader: without the probe's verdict or without the recall, `test_busy_children.py` fails. But that file uses the simulator's leader. With an empty `Leader.leave_aggregator`, the test of real aggregator faults still passed. | Passing: `test_recall_ends_only_a_session_behind_an_aggregator`, which that mutation fails |
+| `test_stream_partitions.py` declares `has_common_seed` for `seeded_sources` | 0.6.0 runs that program correctly, which the reviewer confirmed, and it is now refused. The other new declarations are for partitions, which 0.6.0 got wrong. A refusal is better than the former guess, and the changelog names it. | Expected failure: `test_streams_with_their_own_sources_and_seeds_are_admitted`, and a known issue |
+| `test_known_bad_ranges.py` dropped its check of the stall's kind | Any stall counted as the known issue. The old check now fails, since a step that retries inside a range shows `non_finite_gradients`. | The check, with that third kind |
+
+### Equal or stricter
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `test_range_of_most_batches_so_far_stalls_with_its_reason`, and the fifth in `docs/stalls.md` | Equal test, narrower promise | The old test required a stall for the very range that an expected failure, and the promise to pass a range, required to pass. That range must now be quarantined exactly. Scattered batches and five ranges must stall, and a mutation that discounts every range fails. One range of up to about 4,000 batches can now be quarantined without that stall. |
+| The expected failure of crashing ranges became tests of 12 groups | Stricter | They require the exact quarantine. The old test of 16 groups passes too. |
+| The simulator's accept queue | Equal | A real probe also waits for a paused process until its timeout. The deadline is unchanged, and a test limits the extension to one. |
+| `test_receive_window.py` | Equal | It checks the call after each read, and the kernel's value at the end. It fails without that call. |
+| 2e0e8f4e: `assert_no_contribution`, and one warm-up less | Equal for saved steps, narrower promise | A refused process may now see one aborted step without `is_warmup`. Only its second computation may be that step, and nobody may save it. A mutation that accepts that step without a comparison fails `test_step_that_differs_from_its_warmup_is_not_saved`. The counts stay exact. |
+| 3176093e: three random numbers instead of one | Equal | The tests are about a program whose results differ, which one number did not ensure. No assertion has changed. |
+| The fixture of `test_relays.py` in bea6eea1 | Equal, given 85bb8aa4 | The timeouts for silence and relays have their defaults, and a test covers a late inventory at its default. The tests fail if a relay offers nothing, and if a late inventory counts as lost. |
+| The expected failures of frames, manifests, the resume's copy and closed sessions became new files | Stricter | They keep the triggers, and add cases or tighter limits. |
+| `test_status_marks_the_learner_with_a_slow_link` | Equal | It requires the mark on both sides of the new limit. |
+| `test_checkpoint_is_recorded_only_if_every_holder_has_written_it` waits for the write | Equal | A new test bounds that delay. |
+| `cold_start_checks.py`, `check_overloaded_resume`, `test_batches.py`, the other former expected failures | Stricter | They add checks. The pool's seed 211 is a new expected failure with a known issue. |
+| `member_hooks.py`, `lightweight.py`, `peers.py`, the simulator's leader, and changed signatures | Equal | They follow the product. |
+
+### Two failures of repair tests under load
+
+No log of either failure was available, so the reviewer paused the test's process at random times. With pauses of 1.1 s, 160 runs passed. With 2.1 s, each test failed once, in 150 and 10 runs.
+
+- `test_all_survivors_repair_once_each_result_has_a_copy[9]`: a pause also stops the sources, whose connections then exceed the 2 s for silence. The repair gives up, which is right and safe.
+- `test_results_of_several_sources_and_sizes_complete_the_update` failed in the first run of its process. It is the first test of the directory, so three threads each stretched the token inside the round's timeouts. That took 0.5 s on contended cores. The fixture now does it beforehand, as a member has.
+
+Both tests still fail if their process gets no CPU for 2 s. The reviewer tried a limit in ticks of a thread instead of the timeouts. On contended cores, 6 of 16 repairs exceeded it, while the unchanged test passed 24 of 24 runs, so it was discarded.
+
+### Races in new tests
+
+The reviewer found none by reading, and no run failed. Three to five test processes shared two cores, or two shared one.
+The new tests of the collective and of healing ran at least 15 times, except for the large manifest and the frame limit, which ran 6 times like `tests/repair`.
+Those of members with slow links ran 18 times, those of launchers and rollbacks 8, those of resumed warm-ups 3 to 6, and those of frameworks once.
+The new tests in `tests/torch_adapter` were only read.
