@@ -1,5 +1,6 @@
 """Launchers get the changes that concern them at once, and little else."""
 
+from jobs.known_issues import check_promise, mark_known_issue
 from msgspec.structs import replace
 
 from epochfence.protocol.status import ProgramReport
@@ -61,3 +62,14 @@ def test_change_of_the_peers_reaches_a_launcher_at_once():
     subscriptions.remove_subscription(2)
     due = dict(subscriptions.iter_due_messages(status, 0))
     assert list(due) == [1] and not due[1].peers.is_running
+
+
+@mark_known_issue("a launcher's report lasts for as long as its connection is open")
+def test_group_of_a_frozen_launcher_is_not_expected_after_a_minute():
+    subscriptions, status = Subscriptions(), create_status(1, hung_group=2)
+    subscriptions.record_report(0, ProgramReport((0, 0), True, expected_groups=((2, 0),)))
+    subscriptions.renew_subscription(0, (2,), status, 0)
+    assert subscriptions.get_expected_groups() == {2: 0}
+    for now in range(1, 61):
+        list(subscriptions.iter_due_messages(status, now))
+    check_promise(not subscriptions.get_expected_groups())
