@@ -51,3 +51,5 @@ The 3 groups with 300 non-finite batches were at step 72 after 200 s. In a secon
 **Open.** A step passes over at most 4,096 batches, since pending batches are listed one by one. The distance doubles with each crash of all groups, and a launcher gives up after six in one step.
 
 **Tests.** `tests/scenarios/test_bad_ranges.py`, and the expected failure in `test_known_bad_ranges.py`.
+
+The rule for mass exits had a regression, which [a later entry](mass-exits-skipped-healthy-batches.md) describes.

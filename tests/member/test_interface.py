@@ -14,7 +14,9 @@ import pytest
 import uvloop
 
 from epochfence import ConfigurationError, MemberReleased, Replica, StorageError
+from epochfence.group.context import GroupContext
 from epochfence.launcher.failure_kinds import FailureKind, parse_failure_kind
+from epochfence.protocol.service_messages import ProgramRaised
 
 GRADIENTS = {"gradient": np.ones(4, np.float32)}
 
@@ -360,3 +362,18 @@ def test_large_finite_metric_stays_finite(state):
         for _ in replica.iter_steps(1):
             replica.submit_gradients(GRADIENTS, metrics={"perplexity": 1e90}, weight=1e12)
     assert saved_steps[-1].metrics == {"perplexity": pytest.approx(1e90)}
+
+
+@pytest.mark.parametrize(("error_type", "count"), [(ArithmeticError, 1), (KeyboardInterrupt, 0)])
+def test_leader_reports_an_exception_of_the_program(state, monkeypatch, error_type, count):
+    messages, send_message = [], GroupContext.send_message
+
+    def record_message(context, message):
+        messages.append(message)
+        send_message(context, message)
+
+    monkeypatch.setattr(GroupContext, "send_message", record_message)
+    with pytest.raises(error_type), Replica(state, add_gradient) as replica:
+        run_steps(replica, 1)
+        raise error_type
+    assert messages.count(ProgramRaised()) == count

@@ -33,10 +33,10 @@ def test_large_share_of_bad_batches_outside_one_range_stalls_with_its_reason(bat
     assert get_status(runner).stall_kind == "bad_batches"
 
 
-def start_large_job(batches_per_step):
+def start_large_job(batches_per_step, options=""):
     runner = ScenarioRunner(seed=0)
     runner.run_script(f"""
-        job {LARGE_JOB_OPTIONS} batches_per_step={batches_per_step}
+        job {LARGE_JOB_OPTIONS} batches_per_step={batches_per_step} {options}
         start A,{LARGE_JOB_GROUPS}
         save-steps A {LARGE_JOB_GROUPS}
     """)
@@ -89,3 +89,49 @@ def test_program_that_crashes_on_every_batch_quarantines_none(batches_per_step):
     runner.run_script("bad-batches 120:99999 exited\nrestart-hung-groups 6")
     runner.job.bad_batches.clear()
     check_no_batch_is_left_out(runner)
+
+
+def kill_all_groups(runner, kill_count):
+    for _ in range(kill_count):
+        runner.run_script(f"""
+            kill {LARGE_JOB_GROUPS}
+            start {LARGE_JOB_GROUPS}
+            wait A epoch>{get_status(runner).epoch}
+            sleep 0.1
+        """)
+
+
+def check_batches_are_contiguous(runner):
+    used_batches = runner.job.invariants.branch.used_batches
+    assert sorted(used_batches) == list(range(len(used_batches)))
+
+
+@pytest.mark.parametrize("batches_per_step", [12, 24])
+def test_repeated_preemptions_move_no_batch_of_a_fixed_global_batch(batches_per_step):
+    runner = start_large_job(batches_per_step)
+    runner.run_script("sleep 0.1")
+    saved_step = get_status(runner).saved_step
+    kill_all_groups(runner, 4)
+    assert get_status(runner).saved_step == saved_step
+    runner.run_script(f"wait A saved_step>{saved_step}")
+    check_batches_are_contiguous(runner)
+
+
+@pytest.mark.parametrize("batches_per_step", [0, 12])
+@pytest.mark.parametrize("interrupted_step", [9, 10])
+@pytest.mark.parametrize("fault", ["preemption", "exception"])
+def test_mass_exits_in_the_last_steps_skip_no_batch(fault, interrupted_step, batches_per_step):
+    """The exceptions are transient, like those of an unavailable file system."""
+    runner = start_large_job(batches_per_step, "final_step=10")
+    runner.run_script(f"wait A saved_step>{interrupted_step - 2}\nsleep 0.1")
+    if fault == "preemption":
+        kill_all_groups(runner, 4)
+    else:
+        runner.run_script("bad-batches 0:999 exited")
+        kill_all_groups(runner, 1)
+        runner.run_script("restart-hung-groups 6")
+        runner.job.bad_batches.clear()
+    assert get_status(runner).saved_step == interrupted_step - 1
+    runner.run_script("restart-hung-groups 10")
+    assert get_status(runner).saved_step == 10
+    check_batches_are_contiguous(runner)

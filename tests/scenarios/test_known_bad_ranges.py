@@ -1,7 +1,13 @@
 """Known issues in which a range of bad batches stalls the job for good."""
 
+from collections import Counter
+
 from jobs.known_issues import check_promise, parametrize_trigger
+from scenarios.runner import ScenarioRunner
+from scenarios.test_bad_ranges import start_large_job
 from scenarios.test_known_omissions import get_status, start_scenario
+
+from epochfence.launcher.policy import MAX_STALLED_FAILURES_OF_ALL
 
 
 @parametrize_trigger("batch_count", 3000, 20_000, "a step passes over at most 4,096 batches")
@@ -12,3 +18,26 @@ def test_job_passes_a_long_range_of_bad_batches(batch_count):
     status = get_status(runner)
     assert status.stall_kind in (None, "bad_batches", "non_finite_gradients")
     check_promise(status.saved_step > saved_step, status.stall_reason)
+
+
+@parametrize_trigger("is_fatal_signal", False, True, "mass exits by a signal look like preemptions")
+def test_job_passes_a_range_that_kills_many_groups_at_once(is_fatal_signal):
+    runner = start_large_job(12)
+    runner.job.do_bad_batches_raise = not is_fatal_signal
+    runner.run_script("bad-batches 120:132 exited\nrestart-hung-groups 16")
+    check_promise(get_status(runner).saved_step > 11, "step 11 has the batches 120 to 131")
+
+
+@parametrize_trigger("batch_count", 1, 4, "each crash identifies only one batch of a list")
+def test_crashing_batches_of_one_list_stay_within_the_launchers_failure_limit(batch_count):
+    runner, crash_counts = ScenarioRunner(seed=0), Counter()
+    runner.run_script(f"""
+        job group_count=1 min_replicas=1 has_launchers=true batches_per_step=8
+        bad-batches 80:{80 + batch_count} exited
+        start A,0
+        save-steps A 0
+    """)
+    runner.job.on_bad_batch = lambda _: crash_counts.update([get_status(runner).saved_step])
+    runner.run_script("restart-hung-groups 30")
+    assert crash_counts
+    check_promise(max(crash_counts.values()) < MAX_STALLED_FAILURES_OF_ALL, str(crash_counts))

@@ -40,7 +40,13 @@ from epochfence.protocol.records import (
     parse_address,
 )
 from epochfence.protocol.schedule import find_first_pending_batch, get_batch_list
-from epochfence.protocol.service_messages import COMPRESSION_KEY, Leave, Release, Stop
+from epochfence.protocol.service_messages import (
+    COMPRESSION_KEY,
+    Leave,
+    ProgramRaised,
+    Release,
+    Stop,
+)
 from epochfence.protocol.steps import JobRollback, SavedStep, Step
 from epochfence.rank.executor import RankExecutor
 from epochfence.rank.job_identity import JobIdentity
@@ -266,6 +272,9 @@ class Replica:
                     self._program.count_closed_replica()
                 if error is None:
                     self._program.update_state(is_drained=is_drained)
+            elif isinstance(error, Exception) and not isinstance(error, MemberReleased):
+                runtime.send_reply(ProgramRaised())
+                runtime.send_heartbeat()  # It returns once the loop has written both messages.
         if (
             error
             and _is_write_error(error)

@@ -187,7 +187,7 @@ def plan_fixed_schedule(
         suspect = suspects[index]
         is_due = index in old_batches or suspect.is_blocking
         is_due &= is_reproducible or _is_retried_at_once(suspect, first_step, has_hung)
-        if is_due and row.free_count and (is_reproducible or row.reserve_retry(suspect)):
+        if is_due and row.free_count:
             candidates = row.list_candidates(suspect)
             row.lists[min(candidates, key=rejected.__contains__)].append(index)
         else:

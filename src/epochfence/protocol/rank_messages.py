@@ -38,6 +38,7 @@ from epochfence.protocol.service_messages import (
     PrepareSource,
     ProbeLinks,
     ProcessExited,
+    ProgramRaised,
     Refusal,
     Release,
     Retain,
@@ -499,5 +500,5 @@ RankReply = (
     | RankPosition | StorageFailed | CheckpointWritten | TensorDigests | TransferFailed | Leave
     | Declaration | Stop | LinksProbed | ProcessExited | StateVerified | GradientMismatch
     | ReplayRequested | ProbeRequested | WarmupCompared | StripeCopied
-    | StripeUploaded
+    | StripeUploaded | ProgramRaised
 )  # fmt: skip

@@ -215,6 +215,10 @@ class ProcessExited(Message, frozen=True):
     process_id: int
 
 
+class ProgramRaised(Message, frozen=True):
+    """From a rank, through its leader: an exception ends the program's use of its Replica."""
+
+
 class ProposalSynced(Message, frozen=True):
     epoch: int
 
@@ -773,7 +777,7 @@ ToService = (
     | GradientMismatch | ReportConfirmed | BatchStarted | AuditReport | OfferStripes
     | MachineReport | CordonMachine
     | Stop
-    | StripeUploaded | ExportLocation
+    | StripeUploaded | ExportLocation | ProgramRaised
 )  # fmt: skip
 FromService = (
     RequestVote | ServiceInfo | IncidentChanges | InputsAccepted | ReplacementNotice | ScriptPeers

@@ -364,6 +364,8 @@ class QuorumMachine:
                 commit.handle_reduce_failure(state, group, message)
             case messages.AuditReport():
                 handle_audit_report(state, group, message)
+            case messages.ProgramRaised():
+                state.change.record_exception(group.id)
             case messages.BatchStarted():
                 state.suspicion.record_started_batch(group.id, message.step, message.batch_index)
             case messages.GradientRejected():

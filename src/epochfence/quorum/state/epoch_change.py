@@ -68,6 +68,8 @@ class EpochChange:
     def __init__(self) -> None:
         self.batch_faults: dict[int, BatchFault] = {}
         """By group, how its computation failed since the last schedule was planned."""
+        self.raising_groups: set[int] = set()
+        """The groups whose program has raised an exception in this epoch."""
         self.requeued_batches: set[int] = set()
         self.causes: list[str] = []
         """Non-empty if the epoch cannot save another step."""
@@ -82,6 +84,9 @@ class EpochChange:
 
     def record_batch_fault(self, group: int, fault: BatchFault) -> None:
         self.batch_faults.setdefault(group, fault)
+
+    def record_exception(self, group: int) -> None:
+        self.raising_groups.add(group)
 
     def record_hang(self, group: int) -> None:
         """Replace any other fault, since the process still computes its batch."""

@@ -7,13 +7,14 @@ from msgspec.structs import replace
 
 from epochfence.protocol.batch_counts import get_max_batch_count
 from epochfence.protocol.fixed_planning import ATTEMPTS_PER_STEP
-from epochfence.protocol.planning import MAX_CONCURRENT_EXITS
+from epochfence.protocol.planning import DEFERRED_ROW_INDEX, MAX_CONCURRENT_EXITS
 from epochfence.protocol.records import BatchFault, FailedBatch, Schedule
 from epochfence.protocol.schedule import (
     find_batch_position,
     find_suspect,
     get_batch_indexes,
     get_batch_list,
+    get_remaining_pool,
     list_quarantined_batches,
 )
 from epochfence.protocol.service_messages import CommandResult, LogWarning, RequeueBatches
@@ -82,6 +83,15 @@ def _list_mass_exit(state: JobState) -> list[int]:
     return groups if len(groups) > MAX_CONCURRENT_EXITS else []
 
 
+def _can_retry_before_end(state: JobState, schedule: Schedule, step: int) -> bool:
+    """Return whether the steps after `step` suffice to retry all batches that it may pass over."""
+    issued_count = get_remaining_pool(schedule, step + 1)[1]
+    # The replacements may double the number of pending batches.
+    pending_count = 2 * (issued_count - find_batch_position(schedule, step).batch_count)
+    final_step = max(group.session.final_step for group in state.groups)
+    return pending_count <= MAX_CONCURRENT_EXITS * (final_step - step - DEFERRED_ROW_INDEX)
+
+
 def _add_mass_exit(
     state: JobState, indexes: set[int], step: int, suspects: dict[int, FailedBatch]
 ) -> None:
@@ -93,7 +103,10 @@ def _add_mass_exit(
     is_range_known = any(not batch.groups for batch in suspects.values())
     if repeated_count > MAX_CONCURRENT_EXITS or is_range_known:
         for index in sorted(indexes):
-            batch = suspects.get(index) or FailedBatch(index, (), step, "exited")
+            batch = suspects.get(index)
+            # A fixed global batch would keep a suspect with fewer attempts in this step.
+            if batch is None or len(batch.groups) < ATTEMPTS_PER_STEP:
+                batch = FailedBatch(index, (), step, "exited")
             suspects[index] = replace(batch, step=step)
 
 
@@ -136,8 +149,10 @@ def apply_faults(state: JobState, schedule: Schedule, step: int, group_count: in
     required_group_count = min(ATTEMPT_COUNT, group_count, max_batch_count or group_count)
     faults = state.change.batch_faults
     if lost_groups := _list_mass_exit(state):
-        if not schedule.is_reproducible:
-            found = (find_computed_batch(state, schedule, step, group) for group in lost_groups)
+        # Only exceptions are evidence against the batches, since a preemption may repeat too.
+        raising = state.change.raising_groups.intersection(lost_groups)
+        if not schedule.is_reproducible and _can_retry_before_end(state, schedule, step):
+            found = (find_computed_batch(state, schedule, step, group) for group in raising)
             _add_mass_exit(state, {each for each in found if each is not None}, step, suspects)
         faults = {group: fault for group, fault in faults.items() if fault != "exited"}
     for group, fault in faults.items():

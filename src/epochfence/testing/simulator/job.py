@@ -133,6 +133,8 @@ class Job:
         self.emptied_groups: set[int] = set()
         """Those whose leader's disk was ever replaced with an empty one."""
         self.bad_batches: dict[int, BatchFault] = {}
+        self.do_bad_batches_raise = True
+        """Otherwise, a batch whose fault is "exited" kills its process by a signal."""
         """How every computation of each of these batches fails on the last rank."""
         self.longest_hang_seconds = 0.0
         """The longest injected hang after which a process went on, as after a slow computation."""

@@ -342,7 +342,7 @@ class MemberProcess(Process):
             if fault and self.job.on_bad_batch:
                 self.job.on_bad_batch(self)
             if fault == "exited":
-                self.kill()
+                self._exit_on_bad_batch()
             if fault in ("exited", "hung"):
                 return
             self._is_computing, self._submission = False, submit_gradient
@@ -355,6 +355,14 @@ class MemberProcess(Process):
         for _ in range(self.job.partial_submission_count):
             self.schedule_action(seconds * self.world.random.random(), submit_partial_gradient)
         self.schedule_action(seconds, finish_compute)
+
+    def _exit_on_bad_batch(self) -> None:
+        if self.job.do_bad_batches_raise and self.is_alive:
+            if self.leader:
+                self.leader.handle_reply(0, messages.ProgramRaised())
+            else:
+                self.send_reply(messages.ProgramRaised())
+        self.kill()
 
     def _store_gradient(self, command: ranks.Compute, states: dict[int, str]) -> None:
         """Store a part of the gradient, sometimes after withdrawing the earlier parts."""
