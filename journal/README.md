@@ -676,6 +676,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [An aggregator admitted a member of another run](aggregator-admitted-other-run.md)
 - [An aggregator's fault removed the groups behind it](aggregator-fault-removed-children.md)
 - [An early or crashing range of bad batches stalled the job](bad-range-stalled-the-job.md)
+- [Repeated mass exits skipped healthy batches](mass-exits-skipped-healthy-batches.md)
 - [Late heartbeats were reported as a stall](late-heartbeats-reported-as-stall.md)
 - [An epoch of one group saved a flipped bit](single-group-saves-flipped-bit.md)
 - [An error on one connection ended the service or its acceptor](connection-errors-end-listeners.md)

@@ -364,7 +364,9 @@ def test_large_finite_metric_stays_finite(state):
     assert saved_steps[-1].metrics == {"perplexity": pytest.approx(1e90)}
 
 
-@pytest.mark.parametrize(("error_type", "count"), [(ArithmeticError, 1), (KeyboardInterrupt, 0)])
+@pytest.mark.parametrize(
+    ("error_type", "count"), [(ArithmeticError, 1), (KeyboardInterrupt, 0), (StorageError, 0)]
+)
 def test_leader_reports_an_exception_of_the_program(state, monkeypatch, error_type, count):
     messages, send_message = [], GroupContext.send_message
 

@@ -16,6 +16,7 @@ from typing import Any, Self, SupportsFloat, Unpack
 from epochfence.errors import (
     READ_ONLY_ERROR_SUFFIX,
     ConfigurationError,
+    EpochfenceError,
     MemberReleased,
     RefusedError,
     RestartRequiredError,
@@ -272,7 +273,7 @@ class Replica:
                     self._program.count_closed_replica()
                 if error is None:
                     self._program.update_state(is_drained=is_drained)
-            elif isinstance(error, Exception) and not isinstance(error, MemberReleased):
+            elif isinstance(error, Exception) and not isinstance(error, EpochfenceError):
                 runtime.send_reply(ProgramRaised())
                 runtime.send_heartbeat()  # It returns once the loop has written both messages.
         if (
