@@ -7,10 +7,13 @@ Separately, a module that read the saved state of its DataModule or of a callbac
 
 **Cause.** Lightning calls `train_dataloader()` before the process joins the job, and so before the job's state is loaded. The scan of attributes knew only the wrappers of those objects as saved.
 
-**Fix.** The DataModule's initial state is an input, so a process with another one is refused before its first gradient. The DataModule and the callbacks with a state count as saved objects.
+**Fix.** The DataModule's initial state is an input, so a process with another one is refused before its first gradient.
 Rebuilding the loaders after the load was rejected: a loader that depends on a value which training changes would then differ from that of an uninterrupted run.
 With `ckpt_path` the state comes from that checkpoint, and is not compared. Only rank 0 declares it, since a state may depend on the rank.
 
+**Failed attempt.** I first let the DataModule and the callbacks count as saved objects, which ended the refusal. The model tester `tester-checks` showed that this also hid their unsaved attributes,
+and a step hook's read of a callback's counter, which no replay restores. A refusal beats both, so that part is undone, and the refusal stays open.
+
 **Cost.** An unseeded initial state is refused even if no loader depends on it. The remedies are a seed, `stateless_datamodule=True` and `override_inputs`.
 
-**Tests.** `test_loader_from_another_datamodule_state_is_refused` and `test_module_may_read_saved_state_through_an_attribute`.
+**Tests.** `test_loader_from_another_datamodule_state_is_refused`, and the expected failure `test_module_may_read_saved_state_through_an_attribute`.
