@@ -23,5 +23,8 @@ A directory whose only difference is its change time is exempt, since some conta
 
 The new id broke two things that had relied on the old one. The final export kept the abandoned `final-step-N`, and a framework overwrote an abandoned output without keeping a copy. Both now compare lineages.
 
+A run of CI found that the copy of a group outside the job counted too: seed 40000000029 gave an intact job with a minimum of one a new id. Such a group can form no epoch, so only the job's groups count now.
+Only that seed shows it, in `test_reproducible_and_audited_seeds_keep_every_promise`. My two scripted scenarios also passed without the fix, so I discarded them.
+
 `check_file_restore` in the simulator requires the new id, and `tests/scenarios/test_copied_disks.py` has the cases. A first form of that check failed in 4 of 40 seeds:
 a simulated launcher outlives the power loss of its machine, and so vouches for the disks.

@@ -88,7 +88,8 @@ def _has_refuting_copy(
 
     Copied files refute nothing under the job's id, which `min_replicas` of them change.
     """
-    has_new_id = sum(report.has_copied_files for report in reports.values()) >= job.min_replicas
+    copies = [g for g, report in reports.items() if g < job.group_count and report.has_copied_files]
+    has_new_id = len(copies) >= job.min_replicas
     has_refutation = False
     for report in map(reports.get, claim.groups):
         if not (report and 0 < report.membership.first_epoch <= claim.epoch):

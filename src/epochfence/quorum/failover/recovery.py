@@ -340,7 +340,12 @@ def review_copied_disks(state: JobState) -> None:
     epoch, job, reports = state.epoch, state.job, state.recovery.reports
     if epoch is None or job is None or job.id_offset != epoch.job.id_offset or state.get_members():
         return
-    copies = [g for g, r in reports.items() if r.has_copied_files and not r.has_current_disk]
+    group_count = max(job.group_count, epoch.job.group_count)
+    copies = [
+        group
+        for group, report in reports.items()
+        if group < group_count and report.has_copied_files and not report.has_current_disk
+    ]
     if len(copies) >= epoch.job.min_replicas:
         state.history.configure_job(job := assign_new_id(state, job))
         text = (
