@@ -32,6 +32,8 @@ class Model(nn.Sequential):
 
 
 class SampleStream:
+    has_common_seed = False
+
     def __init__(self, index, count):
         self.samples, self.position = SAMPLES[index::count], 0
 
