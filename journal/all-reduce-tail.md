@@ -89,3 +89,12 @@ No member gave up its slice on equal links, also not beside a group that compute
 - With a slow group, the links are busy again: the five owners of a row of six send 2.12 gradients for a ring's 1.94, which is 1.09 of the 1.18. With rows of 16 it would be 1.03. No job had more than 48 groups.
 - A crash beside a slow link repeats more. With 20 groups, stalls were 0.13 to 1.0 s on a step of 2.34 s, against 0.31 and 0.45 s on 3.88 s. An admission costs one step of equal slices, which was 1.4 to 1.6 s more, against 0.1 s.
 - A link at 0.7 of the rate gives 1.25, and a recovered one as much until it has its slice back, although the bytes allow 1.1. Its row ends 1.2 s after the others. I did not find out why.
+
+## On a separate machine
+
+Both versions alternated three times on a fresh machine, with 9 cores for each job and the links of the first table. The code was 20943962. Its host withheld 3 to 8 of the 32 cores in all runs but the first of 0.6.0. No mean was wrong.
+
+| Mean step over the limit | 0.6.0 | Now |
+|---|---|---|
+| Equal links | 1.08, 1.17, 1.07 | 1.11, 1.16, 1.12 |
+| Two links at half the rate | 2.17, 2.18, 2.17 | 1.18, 1.27, 1.17 |

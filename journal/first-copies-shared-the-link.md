@@ -50,3 +50,14 @@ With a backward pass of 3 s and one group 1 s late, one pair of fault-free runs 
 **Fix.** See `SendQueue.awaits_first_copies`. The frame header has one more byte, the window factor.
 
 **Tests.** `tests/collective/test_first_copies.py`.
+
+## On a separate machine
+
+Both versions alternated three times on 5 cores of a fresh machine, with 24 tensors and phases of 0.6 to 0.8. The code was 20943962. Every update was right, and the step took 4.29 to 4.37 s in both.
+
+| Version | Stalls, s | Mean; longest | Mean sum of the delays |
+|---|---|---|---|
+| 0.6.0 | 0.94, 0.21, 0.31; 1.13, 0.24, 0.14; 1.00, 0.31, 0.21 | 0.50; 1.13 | 0.50 |
+| Fixed | 0.44, 0.26, 0.12; 0.58, 0.70, 0.42; 0.35, 0.16, 0.22 | 0.36; 0.70 | 0.48 |
+
+These runs meet both targets, so the change stays. It shortens the longest stall, but the total delay is unchanged.

@@ -73,3 +73,8 @@ The remaining profile is flat. The largest part, the handshakes, cannot use a th
 - Importing the pool and the store on first use would save about 35 ms, or half of that with cached bytecode.
 
 The takeover at 2,048 x 64 was not measured again.
+
+## On a separate machine
+
+On an idle machine of 32 cores with cached bytecode, alternating, the restart took 1.61, 1.79 and 1.41 s in 0.6.0, and 1.58, 1.59 and 1.42 s in 18cb6ef8. **That is no gain beyond the noise, and the scenario failed in all runs.**
+The job's first start took 1.04 to 1.72 s in 0.6.0 and 1.08 to 1.19 s now, so it exceeds the limit too.

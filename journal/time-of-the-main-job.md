@@ -124,3 +124,73 @@ takes under 10 s, so 64 machines of 8 cores and one for the service are the smal
 
 A first run on those 64 machines showed that I had underestimated the start. It took 11 s with fixed indexes and 15 s in a pool, since each member also has a launcher and a watchdog. That decides the answer, so the resumes
 are repeated on 128 machines. The steps under crashes need no fast start, and stay on 64.
+
+## The answer for 0.7.0
+
+**No, by up to 5 s.** The resume fell from 95 s to 60 to 61 s with fixed indexes, and took 65 s in a pool. The target is 55 s.
+
+All 2,048 members were real processes that carried data, each with its own launcher, a token and default settings. A rank had 16 MiB of state and a gradient of 1 MiB, and the computation was a sleep of 5 s.
+The machines had 8 AMD EPYC cores, and their links were tunnels that use those cores. A power loss killed every process, but **kept the page cache**. The code was 3176093e.
+
+```sh
+reference_deployment.py run DIR --groups 256 --launchers-per-machine 16 --state-mib 128 --gradient-mib 8 --gradient-tensors 8 --compute-seconds 5 \
+    --distinct-initial-states --warmup-seconds 70 --phases 25 75:power:4 65 75:power:4 [--pool] --machine-count 128 --quorum ... --role ...
+```
+
+### The resume, on 128 machines
+
+Four machines stayed away, which held 8 groups. Times are seconds from the power's return, as half; 90%; last of the members that had reached the event by the phase's end.
+**The limit** is about 47 s: 2 s to start the processes, the copy of 40 s, and one computation. The versions did not alternate, and 0.6.0 ran once and only with fixed indexes.
+
+| | 0.6.0, fixed | Fixed, first loss | Fixed, second loss | Pool, first loss | Pool, second loss |
+|---|---|---|---|---|---|
+| The program has opened its Replica | 6.4; 6.8; 8.2 | 6.9; 7.6; 9.1 | 6.8; 7.4; 8.3 | 10.0; 10.5; 12.3 | 10.0; 10.4; 12.2 |
+| Its copy has started | 37.7; 38.1; 38.2 | 8.8; 9.4; 11.6 | 8.3; 8.9; 9.5 | 11.6; 12.0; 14.1 | 11.8; 12.2; 13.2 |
+| It has entered an epoch | 78.7; 103.6; 105.0 | 48.8; 66.2; 66.4 | 49.7; 49.7; 67.1 | 53.4; 53.4; 70.6 | 52.9; 52.9; 56.2 |
+| Its first real computation has started | 88.7 | 53.8 | 54.8 | 58.4 | 60.2 |
+| **The first step is saved** | **94.8** | **60.1** | **61.1** | **64.7** | **55.1** |
+| Groups in the first epoch, of 248 | 130 | 129 | 247 | 243 | 244 |
+
+The last column is no counterexample. Its first step was saved before any computation, so it completed the interrupted step. The first new computation started later than in the other runs.
+The checker recomputed every step of each history, and found no lost, forked or wrong one. It reported P5 for 0.6.0 and for the pool's first loss. It passed the fixed job, although both of its figures exceed 60 s from the power's return.
+
+An earlier pair of runs on 64 machines, when a resume still had two warm-ups, took 67.8 s with fixed indexes and 76.3 s as a pool. The pool called no machine absent in its run, where 0.6.0 had done so 292 times among 1,024 launchers.
+
+**What stands in the way:**
+
+- **The service's one core admits the launchers.** The sampled machine was over 75% idle from second 2 to second 5, and to second 8 in the pool, while its launchers waited for their status and their group's rendezvous. They were
+  answered in bursts. I did not profile the service there. Each launcher opens several connections, and no aggregator exists before the first epoch.
+- **One warm-up** of 5 s remains. A framework's job, an audited step and a step of several batches still need two.
+- **The first epoch starts as soon as it has a majority.** In one run it left out 119 groups whose copies had started under 3 s later. They joined after 17 s, since a learner needs its own warm-up.
+  Waiting for them would add 1 to 2 s to the time that P5 limits.
+
+### The step under a crash every three minutes, on 64 machines
+
+Each job ran for 50 s without a fault, and for 360 s with two crashes, which also erased the group's disks. The phases are those of the fault-free steps with all members: three and five steps.
+**The limit** of 5.05 s is the computation, the update and the last tensor's transfer. With such a small gradient, these runs measure the coordination of 2,048 members and not the links, and no slice changes.
+
+| Seconds | Fixed indexes | Pool |
+|---|---|---|
+| **Steps beside the crashes: count; typical; 90%; slowest** | 46; 7.76; 8.45; 8.98 | 51; 6.93; 7.97; 9.33 |
+| Fault-free steps: typical; slowest | 7.92; 9.48 | 6.40; 8.12 |
+| Stall of each crash; of each admission | 0.7, -0.4; 0.8, -0.3 | 1.5, 2.4; 0.1, 0.4 |
+| A crashed group is absent for | 53.9, 53.9 | 51.7, 52.9 |
+| **Phases: half; 90%; last** | | |
+| The previous update is saved | 0.53; 0.57; 0.68 | 0.39; 0.44; 0.47 |
+| The gradient is computed | 5.06; 5.11; 5.49 | 5.08; 5.14; 5.35 |
+| The all-reduce has ended | 7.23; 7.79; 8.31 | 6.70; 7.02; 7.19 |
+| **A member's mean time until 90% have the update** | | |
+| Computing | 5.01 | 5.00 |
+| Waiting for the last gradient | 0.63 | 0.51 |
+| In the all-reduce, after the last gradient | 1.63 | 1.03 |
+| Finished, and computing the next step | 0.32 | 0.24 |
+| Cores stolen by the host, of 8: median machine; 90%; worst | 0.5; 2.2; 5.6 | 0.7; 2.1; 5.1 |
+| Idle cores and disk time of the median machine | 5.4; 0.2% | 4.6; 0.3% |
+
+**The crashes hardly show in the tail,** which is that of the fault-free steps. The members wait for the few machines whose hosts take over half of their cores: one of them, which copied memory at 5.6 GB/s, had the last gradient in
+five of the eight steps. On 128 machines the fault-free step took 5.55 s with fixed indexes and 5.89 s as a pool, against 5.64 s in 0.6.0.
+
+Both histories **failed** the checker, without a lost or wrong step. Their first steps came after 61.7 and 63.3 s, since a new job with distinct initial states also copies for 40 s. The pool also removed one healthy group for a silence of 1 s,
+2 s after its first epoch had started. I did not diagnose that. A new job's step 1 now follows step 0 after 16 s instead of 6 s, because of its two warm-ups.
+
+In the resumes of both versions, some launchers logged an `InvalidStateError` from a cancelled `sock_accept` of asyncio. I saw no effect of it.
