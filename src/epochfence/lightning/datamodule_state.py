@@ -7,8 +7,11 @@ from typing import Any
 import xxhash
 from lightning.pytorch import LightningDataModule
 from lightning.pytorch.utilities.model_helpers import is_overridden
+from torch import Tensor
+from torch.utils.data import DataLoader
 
 from epochfence.errors import ConfigurationError
+from epochfence.frameworks.deferred_loads import DeferredLoads
 from epochfence.frameworks.snapshots import GeneratorSnapshot
 from epochfence.lightning.refusals import refuse_feature
 from epochfence.torch.auxiliary.json_values import format_value
@@ -16,6 +19,27 @@ from epochfence.torch.determinism import seed_generators
 
 MAX_INITIAL_STATE_BYTES = 48 << 10
 """It shares 64 KiB with the schedulers and the callbacks."""
+
+
+def _get_attributes(owner: object) -> dict[str, Any]:
+    return getattr(owner, "__dict__", {})
+
+
+def _has_other_numbers(dataset: object, replacement: object) -> bool:
+    """Private attributes are omitted, since they may count the reads."""
+    values = _get_attributes(replacement)
+    return any(
+        isinstance(value, int | float) and repr(value) != repr(values.get(name, value))
+        for name, value in _get_attributes(dataset).items()
+        if not name.startswith("_")
+    )
+
+
+def _has_other_contents(container: object, replacement: object) -> bool:
+    try:
+        return format_value(container) != format_value(replacement)
+    except ConfigurationError:  # One of them is not a value of a state.
+        return False
 
 
 class DataModuleState:
@@ -27,6 +51,11 @@ class DataModuleState:
 
     def __init__(self, datamodule: LightningDataModule, fit_loop: Any) -> None:
         self._datamodule, self._fit_loop = datamodule, fit_loop
+        self.deferred_loads = DeferredLoads(self._call_load_hook)
+        self._replaced_objects: dict[str, object] = {}
+        """By attribute name, the first object that the program's `load_state_dict` has replaced."""
+        self._saved_names: set[str] = set()
+        """The attributes among those that hold an entry of the state."""
         generators = GeneratorSnapshot()
         seed_generators(0)
         self._seeded_generators = GeneratorSnapshot()
@@ -64,14 +93,48 @@ class DataModuleState:
             yield
 
     def state_dict(self) -> dict[str, Any]:
+        state: dict[str, Any] | None = self.deferred_loads.pending_state
+        if state is not None:
+            return state
         with self._hide_job_position():
             return self._datamodule.state_dict() or {}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
+        self.deferred_loads.request_load(state)
+
+    def _call_load_hook(self, state: dict[str, Any]) -> None:
         """The Replica loads in every step, but a DataModule may rebuild its data in each load."""
-        if format_value(state) != format_value(self.state_dict()):
-            with self._hide_job_position():
-                self._datamodule.load_state_dict(state)
+        if format_value(state) == format_value(self.state_dict()):
+            return
+        previous, entries = dict(vars(self._datamodule)), dict(state)
+        with self._hide_job_position():
+            self._datamodule.load_state_dict(state)
+        for name, value in vars(self._datamodule).items():
+            if previous.get(name, value) is not value:
+                self._replaced_objects.setdefault(name, previous[name])
+                if name in entries or any(value is entry for entry in entries.values()):
+                    self._saved_names.add(name)
+
+    def check_loader(self, loader: DataLoader[Any]) -> None:
+        """Refuse a loader that holds an object which a load has replaced by a different one."""
+        dataset = loader.dataset
+        for name, replaced in self._replaced_objects.items():
+            current = getattr(self._datamodule, name, replaced)
+            if replaced is dataset:
+                is_stale = _has_other_numbers(dataset, current)
+            else:
+                is_stale = (
+                    name in self._saved_names
+                    and isinstance(replaced, dict | list | Tensor)
+                    and any(replaced is each for each in _get_attributes(dataset).values())
+                    and _has_other_contents(replaced, current)
+                )
+            refuse_feature(
+                is_stale,
+                f"a {type(self._datamodule).__name__}.load_state_dict that replaces the attribute "
+                f"{name!r}, whose previous object the training loader still holds",
+                "change that object in place, as with dict.update, and repeat the command",
+            )
 
 
 def collect_datamodule_state(trainer: Any) -> dict[str, DataModuleState]:

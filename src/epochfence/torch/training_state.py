@@ -136,6 +136,8 @@ class TrainingState:
         flat_optimizers = [step.optimizer for step in self._steps if step.has_flat_state]
         self._extra_state = ExtraState(model, flat_optimizers, self._unowned | self._frozen)
         self.is_updating = False
+        self.on_objects_loaded: Callable[[], object] = lambda: None
+        """Called in each update once `state=` has the step's changes, before any step hook."""
         self.on_optimizers_stepped: Callable[[int], object] = lambda _: None
         """Receives the step index, while `grad` is still the mean. It must not write a tensor."""
         self.gradient_norm: float | None = None
@@ -426,6 +428,7 @@ class TrainingState:
     ) -> ChangedRows:
         auxiliary, batch_record = self.auxiliary, verify_batch_records(update)
         auxiliary.begin_update(update)
+        self.on_objects_loaded()
         for step in self._steps:
             step.state.load_state()
         self.buffers.apply_changes(update)
