@@ -5,6 +5,7 @@ import pytest
 import torch
 from frameworks.script_job import ScriptJob, each_callback_mode
 from frameworks.test_lightning_scripts import Module
+from jobs.known_issues import check_promise, mark_known_issue
 from torch.utils.data import DataLoader, Dataset
 
 from epochfence import ConfigurationError
@@ -111,8 +112,9 @@ def test_resume_that_detaches_the_dataset_is_refused(tmp_path, load_mode, name):
     assert job.run_groups(load_mode="update")[0][0] == EXPECTED_WEIGHT
 
 
-@pytest.mark.xfail(strict=True, reason="the loader is built before the job loads its state")
+@mark_known_issue("the loader is built before the job loads its state")
 def test_resume_restores_a_value_that_the_dataset_has_copied(tmp_path):
     job = ScriptJob(tmp_path, train_curriculum)
     job.run_groups(load_mode="omit_dataset", max_steps=6)
-    assert job.run_groups(load_mode="omit_dataset")[0][0] == EXPECTED_WEIGHT
+    ((weight, _),) = job.run_groups(load_mode="omit_dataset")
+    check_promise(weight == EXPECTED_WEIGHT, weight)

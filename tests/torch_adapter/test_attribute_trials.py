@@ -555,6 +555,18 @@ def test_saved_state_after_an_unpredicted_read_is_the_submitted_step(tmp_path):
                 check_promise(replica.wait_for_saved_step() == step.index)
 
 
+@parametrize_trigger("derived", ["model.total"], [], "the program leaves in a predicted trial")
+def test_break_at_an_index_saves_that_step(tmp_path, derived):
+    (program := Program()).model.total = 0
+    with open_replica(tmp_path, program, derived_attributes=derived) as replica:
+        for step in replica.iter_steps(20):
+            program.model.total = 0.9 * program.model.total + 1
+            program.run_step(step.index, replica.submit_gradients)
+            if step.index >= 7:
+                break
+        check_promise(replica.wait_for_saved_step() == 7)
+
+
 def read_saved_state(replica, model):
     with replica.use_saved_state():
         return model.offset.clone()

@@ -337,3 +337,20 @@ def test_resume_that_goes_wrong_after_its_first_batch_skips_nothing(cluster, shu
     items = train_steps(LateLossStream, 70, **options)[0]
     items |= train_steps(LateLossStream, 80, **options)[0]
     assert sorted(item for batch in items.values() for item in batch) == list(range(160))
+
+
+@parametrize_trigger("is_declared", True, False, "no element identifies the sample")
+def test_fixed_shards_with_additive_noise_are_accepted(is_declared):
+    class NoisyShard(AugmentedShard):
+        def __init__(self, index, count):
+            super().__init__(add_noise, True, index, count)
+
+    def add_noise(row, generator):
+        return row + 0.1 * torch.randn(8, generator=generator)
+
+    stream_type = declare_seed(NoisyShard, False) if is_declared else NoisyShard
+    try:
+        create_loader(stream_type, BATCH_SIZE, stream_count=STREAM_COUNT)
+    except ConfigurationError as error:
+        check_promise("has_common_seed" not in str(error), error)
+        raise
