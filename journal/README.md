@@ -337,6 +337,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [One lost machine restarted a grown job](new-job-after-a-growth.md)
 - [The head's checkpoint before a rollback](head-backup-before-a-rollback.md)
 - [The next job at an address confirmed a shrink](shrink-confirmed-by-next-job.md)
+- [A noisy program's required restart moved healthy batches](noisy-restart-moved-batches.md)
 - [The restart after a rollback was a crash](rollback-restart-was-a-crash.md)
 - [The status attributed a forced recovery's job id to a rollback](forced-recovery-described-as-rollback.md)
 - [The status mixed two steps during a rollback](status-mixes-rollback-steps.md)

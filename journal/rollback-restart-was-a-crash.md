@@ -14,3 +14,19 @@ The restarted programs still close their earlier stages, which ends a run. `_con
 **Cost.** With a store, the restart waits for one upload, or for a minute in an outage. The code after an earlier stage still runs again with the restored state. A wrapper that hides the program file still makes the launcher count a crash.
 
 **Test.** `tests/launcher/test_rollback_restarts.py`.
+
+## The fix reached only the rank that raised
+
+**Found by.** A model tester, directly after that fix. Release 0.6.0 passes.
+
+**Symptom.** With `--restart-scope rank`, a rank that had been restarted had a later loop boundary than its sibling. After a rollback, the sibling's launcher exited with code 0, and the job stalled for good.
+With the default scope, a launcher whose rank was still in the program's own code counted a failure.
+
+**Cause.** The drain released the whole group, but `needs_restart` was only in the program file of the rank that raised.
+
+**Fix.** `Leave.needs_restart` tells the leader, which marks the group's `Release`, so every rank raises `RestartRequiredError` and records it. The rendezvous's `EndRound` also says that the restart is planned.
+The service's rules are unchanged.
+
+**Other option.** The `Release` alone does not suffice: a rank handles it on its training thread, and its launcher ends it as soon as the round ends. Writing the program file from the client's thread would race with that kill.
+
+**Test.** The same file has one test for each of the two messages, and expected failures for both costs above.

@@ -3,6 +3,7 @@
 import signal
 import sys
 
+import pytest
 from jobs.known_issues import check_promise, mark_known_issue
 from jobs.support import wait_for_result
 from launcher.commands import wait_for_steps
@@ -93,6 +94,15 @@ def roll_back_group(workspace, options, raising_rank=0, hidden_rank=None):
 
 def count_files(workspace, pattern):
     return len(list(workspace.directory.glob(pattern)))
+
+
+@pytest.mark.parametrize("raising_rank", [0, 1])
+def test_rank_without_an_earlier_loop_restarts_with_its_sibling(workspace, raising_rank):
+    assert roll_back_group(workspace, "--restart-scope=rank", raising_rank) == [None, None]
+
+
+def test_round_end_tells_the_other_launcher_that_the_restart_is_planned(workspace):
+    assert roll_back_group(workspace, "--restart-scope=group", hidden_rank=1) == [None, None]
 
 
 @mark_known_issue("only the program file tells the launcher that a restart is planned")

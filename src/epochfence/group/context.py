@@ -161,6 +161,8 @@ class GroupContext:
         self.has_computed = self.knows_saved_step = False
         self.has_matching_warmups = False
         self.has_warmup_check = self.is_check_due = self.has_passed_check = False
+        self.is_check_restart_due = False
+        """The warm-up check has told the ranks to exit, since it needs a second process."""
         self.last_member_step = NO_STEP
         """The last step that this leader has saved as a member."""
         self.sealed_epoch: EpochRecord | None = None

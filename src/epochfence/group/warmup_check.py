@@ -189,6 +189,7 @@ class MemberCheck(_RepetitionCheck):
                 "one's, and continues if it is noise. EPOCHFENCE_WARMUP_CHECK=false skips the check"
             )
             self._context.broadcast_command(ranks.RequireRestart(reason))
+            self._context.is_check_restart_due = True
         else:
             self._end_check()
 

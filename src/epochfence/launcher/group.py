@@ -373,7 +373,9 @@ class GroupSupervisor:
     @property
     def _is_restart_planned(self) -> bool:
         """Its exit is no failure, and counts toward no limit."""
-        return any(each.needs_restart for each in self._read_programs())
+        round_end = self.rendezvous.round_end if self.rendezvous else None
+        is_announced = round_end is not None and round_end.is_restart_planned
+        return is_announced or any(each.needs_restart for each in self._read_programs())
 
     def _record_opening(self) -> None:
         if self._needs_replica:
@@ -529,6 +531,8 @@ class GroupSupervisor:
         self.health = HealthMonitor(self._settings.silence_timeout)
         self.replicas = ReplicaMonitor()
         self._raising_rank, self._has_left, self._has_missed_end = None, False, False
+        if self.rendezvous:  # The start may fail before it joins the next round.
+            self.rendezvous.round_end = None
         for file in self._program_files.values():
             file.reset_state(self._find_close_position(file.read_state()))
         async with AsyncExitStack() as stack:
@@ -555,7 +559,7 @@ class GroupSupervisor:
             if self._has_missed_end:  # The program may have another run, which needs the group.
                 cause = cause or "it missed the last step of its run"
             if cause and self.rendezvous:
-                self.rendezvous.leave_round()
+                self.rendezvous.leave_round(is_restart_planned=self._is_restart_planned)
             return cause
 
     async def _agree_on_master(self, stack: AsyncExitStack) -> Address | None:

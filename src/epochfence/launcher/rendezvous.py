@@ -54,6 +54,8 @@ class LauncherState(Message, frozen=True):
     """The pool has given it this index, so its predecessor's refusal is no incident."""
     leader_port: int | None = None
     """In a large job, launcher 0 has reserved this port on `master` for rank 0."""
+    is_restart_planned: bool = False
+    """It has left its last round because of a rollback, which is no failure."""
 
 
 class StartRound(Message, frozen=True):
@@ -67,6 +69,7 @@ class EndRound(Message, frozen=True):
     reason: str
     is_draining: bool
     """The members exit by themselves, and are then started again."""
+    is_restart_planned: bool = False
 
 
 class FinishRound(Message, frozen=True):
@@ -102,9 +105,8 @@ def _create_notice(round_id: int, other: LauncherState) -> EndRound | FinishRoun
         return FinishRound(round_id)
     if other.is_stopping or other.round_id != round_id:
         action = "stopped" if other.is_stopping else "restarted its ranks"
-        return EndRound(
-            round_id, f"launcher {other.index} of the group {action}", other.is_stopping
-        )
+        reason = f"launcher {other.index} of the group {action}"
+        return EndRound(round_id, reason, other.is_stopping, other.is_restart_planned)
     return None
 
 
@@ -297,7 +299,9 @@ class RendezvousClient:
     def _handle_message(self, message: ServerMessage) -> None:
         match message:
             case StartRound() if self._state.is_ready:
-                self._state = replace(self._state, round_id=message.round_id, is_ready=False)
+                self._state = replace(
+                    self._state, round_id=message.round_id, is_ready=False, is_restart_planned=False
+                )
                 self._starts.put_nowait(message)
             case EndRound() if message.round_id == self._state.round_id:
                 self.has_stopped_sibling |= message.is_draining
@@ -325,8 +329,9 @@ class RendezvousClient:
         )
         return await self._starts.get()
 
-    def leave_round(self) -> None:
-        self._report_state(replace(self._state, round_id=None, is_ready=False))
+    def leave_round(self, *, is_restart_planned: bool = False) -> None:
+        state = replace(self._state, round_id=None, is_ready=False)
+        self._report_state(replace(state, is_restart_planned=is_restart_planned))
 
     def announce_finish(self) -> None:
         self._report_state(replace(self._state, has_finished=True))

@@ -239,9 +239,10 @@ class Replica:
                 close_position=None,
                 has_left=False,
                 is_released=False,
+                needs_restart=False,
                 awaited_run_number=previous.next_run_number,
             )
-            runtime.executor.on_released = partial(self._program.update_state, is_released=True)
+            runtime.executor.on_released = self._record_release
             resources.callback(self._record_close, runtime)
             self._runtime, self._identity = runtime, runtime.executor.identity
             runtime.send_reply(self._inputs.create_declaration())
@@ -290,6 +291,11 @@ class Replica:
         stages = release.commit.stages if release and release.commit else ()
         is_current_stage = self._has_joined and stages[-1:] == (self._stage,) and step < final_step
         return is_current_stage or step == final_step or step <= self._computed_step
+
+    def _record_release(self, release: Release) -> None:
+        self._program.update_state(is_released=True)
+        if release.needs_restart:  # A release without rank 0 must not clear this rank's own flag.
+            self._program.update_state(needs_restart=True)
 
     def _record_close(self, runtime: MemberRuntime) -> None:
         release, standbys = runtime.executor.release, runtime.executor.standbys
@@ -517,7 +523,8 @@ class Replica:
     def _leave_for_restart(self) -> None:
         """A drain ends no run and is no fault. The last groups to leave store the saved step."""
         self._program.update_state(needs_restart=True)
-        self.request_drain()
+        self._get_runtime().send_reply(Leave(can_step=True, needs_restart=True))
+        self._has_requested_drain = True
         self._leave_job(self._get_runtime())
 
     @property

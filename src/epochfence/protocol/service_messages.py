@@ -381,6 +381,8 @@ class Leave(Message, frozen=True):
     """From a leader: its process has been in an epoch."""
     is_from_signal: bool = False
     """The program did not request this drain, so it stays in its loop."""
+    needs_restart: bool = False
+    """From a rank: a rollback has returned to an earlier loop of its program."""
 
 
 class GroupBroken(Message, frozen=True):
@@ -646,6 +648,8 @@ class Release(Message, frozen=True):
     """Its final step is that of an earlier run, so it has not left the current one."""
     epoch_end: EpochEnd | None = None
     """The current epoch has saved no later step, and can save none without this group."""
+    needs_restart: bool = False
+    """From a leader: the group has left because of a rank's `Leave.needs_restart`."""
 
 
 # Operator commands. Each is the first message of its connection.

@@ -100,8 +100,8 @@ class RankExecutor:
         self.standbys: tuple[Address, ...] = ()
         self.release: messages.Release | None = None
         self.released = threading.Event()
-        self.on_released: Callable[[], None] = lambda: None
-        """Called on the training thread, before it raises MemberReleased."""
+        self.on_released: Callable[[messages.Release], None] = lambda release: None
+        """Called on the training thread, before it raises the exception of that release."""
         self._min_extension_seconds = 0.0
         self._has_finished = False
 
@@ -436,7 +436,12 @@ class RankExecutor:
 
     def _raise_released(self, release: messages.Release) -> None:
         self._min_extension_seconds = RELEASED_EXTENSION_SECONDS
-        self.on_released()
+        self.on_released(release)
+        if release.needs_restart:
+            raise RestartRequiredError(
+                "a rollback has returned to an earlier loop of a rank of this group; restart the "
+                "program. `epochfence run` does so by itself"
+            )
         reason, is_late = release.reason, release.has_missed_run_end
         text = (
             "%s; this process exits without running the statements after iter_steps"
