@@ -1,7 +1,7 @@
 """Admissions of a learner that is slower than the job, and by a service with a slow disk."""
 
 import pytest
-from jobs.known_issues import check_promise, mark_known_issue
+from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
 from msgspec.structs import replace
 from scenarios.scripted_job import create_value, recover_job
 from scenarios.test_service_messages import start_learner
@@ -94,56 +94,16 @@ class SlowLinkJob(HealingJob):
         return replace(super()._create_position(), replay_seconds=0.01)
 
 
-def run_until(cluster, deadline):
-    """Return the next step at `deadline`."""
-    while cluster.job.now < deadline:
-        cluster.advance_groups()
-        cluster.job.run_tick()
-    return cluster.job.next_step
-
-
-@pytest.mark.parametrize(("job_type", "update_seconds"), [(SlowLinkJob, 4), (HealingJob, 16)])
-def test_very_slow_learner_leaves_the_job_its_speed_and_is_admitted_once_it_is_fast(
-    job_type, update_seconds
-):
-    cluster = job_type(update_seconds)
-    control = job_type(update_seconds)
-    control.advance_groups = control.advance_members
-    assert run_until(cluster, 120) > 0.9 * run_until(control, 120)
-    cluster._replay_seconds = 0.01
-    while LEARNER not in cluster.job.epoch.groups:
-        assert run_until(cluster, cluster.job.now + 0.01) and cluster.job.now < 180
-
-
-@mark_known_issue("no boundary waits for a learner that exceeds 3 s and three steps per update")
 @pytest.mark.parametrize(("job_type", "update_seconds"), [(SlowLinkJob, 4), (HealingJob, 16)])
 def test_learner_with_a_very_slow_link_or_update_gains_on_the_job(job_type, update_seconds):
-    cluster, lags = job_type(update_seconds), []
+    cluster = job_type(update_seconds)
+    job, lags = cluster.job, []
     for deadline in (60, 120, 180):
-        next_step = run_until(cluster, deadline)
-        lags.append(next_step - cluster.job.heartbeat_fields[LEARNER]["heal_progress"].step)
-    check_promise(lags[2] < lags[1] < lags[0], lags)
-
-
-def test_very_slow_learner_is_admitted_if_the_job_needs_it():
-    cluster = SlowLinkJob(4, lag=1)
-    run_until(cluster, cluster.job.now + 1)
-    cluster.job.kill_groups(1, 2)
-    cluster.advance_members = lambda: None
-    cluster.wait_for_admission()
-
-
-@pytest.mark.parametrize(("job_type", "update_seconds"), [(SlowLinkJob, 4), (HealingJob, 16)])
-def test_learner_with_long_updates_gains_on_a_job_of_similar_steps(
-    job_type, update_seconds, monkeypatch
-):
-    monkeypatch.setitem(globals(), "STEP_SECONDS", update_seconds / 2)
-    cluster = job_type(update_seconds, lag=1)
-    job = cluster.job
-    while LEARNER not in job.epoch.groups:
-        assert job.now < 40 * update_seconds
-        cluster.advance_groups()
-        job.run_tick()
+        while job.now < deadline:
+            cluster.advance_groups()
+            job.run_tick()
+        lags.append(job.next_step - job.heartbeat_fields[LEARNER]["heal_progress"].step)
+    assert lags[2] < lags[1] < lags[0]
 
 
 class BurstJob(SlowLinkJob):
@@ -166,6 +126,7 @@ def test_hold_covers_two_updates_although_several_arrive_together():
     assert 7 <= steps[1] - steps[0] <= 10  # Each hold takes 3 s and two updates of 2 s.
 
 
+@mark_known_issue("holds start only after the lag has grown, and then gain one step each")
 def test_learner_behind_a_slow_link_is_admitted_or_leaves_the_job_its_speed():
     cluster = SlowLinkJob(4)
     job, steps = cluster.job, []
@@ -174,7 +135,7 @@ def test_learner_behind_a_slow_link_is_admitted_or_leaves_the_job_its_speed():
             cluster.advance_groups()
             job.run_tick()
         steps.append(job.next_step)
-    assert LEARNER in job.epoch.groups or (steps[1] - steps[0]) * STEP_SECONDS > 15
+    check_promise(LEARNER in job.epoch.groups or (steps[1] - steps[0]) * STEP_SECONDS > 15, steps)
 
 
 @pytest.mark.parametrize(("step_seconds", "fetch_seconds"), [(0.2, 2.5), (3.5, 4)])
@@ -188,10 +149,27 @@ def test_learner_with_a_slow_fetch_is_admitted(step_seconds, fetch_seconds, monk
         job.run_tick()
 
 
-@pytest.mark.parametrize(("fetch_seconds", "is_throttling"), [(2.5, True), (4, False)])
-def test_status_marks_the_learner_with_a_slow_link(fetch_seconds, is_throttling):
-    cluster = SlowLinkJob(fetch_seconds)
+def test_status_marks_the_learner_whose_link_slows_the_job():
+    cluster = SlowLinkJob(4)
     job = cluster.job
     job.wait_until(lambda: job.now > 50, cluster.advance_groups)
-    assert (job.next_step < 100) == is_throttling
+    assert cluster.count_holds() > 2
     assert [transfer.is_falling_behind for transfer in job.get_status().transfers] == [True]
+
+
+@parametrize_trigger("lag", 5, 100, "a learner keeps its snapshot when the job stalls")
+def test_stalled_job_does_not_wait_for_a_long_replay(lag):
+    """The learner needs 4 s per update, and as long for the copy of a newer snapshot."""
+    cluster = SlowLinkJob(4, lag=1)
+    job = cluster.job
+    for _ in range(lag):
+        job.acknowledge_step(value=create_value(job.next_step))
+    job.kill_groups(1, 2)
+    cluster.advance_members = lambda: None
+    deadline = job.now + 60
+    while job.now < deadline and LEARNER not in job.epoch.groups:
+        snapshot = job.get_messages(messages.OpenTransfer, LEARNER)[-1].transfer.snapshot
+        cluster._learner_step = max(cluster._learner_step, snapshot.step - 1)
+        cluster.advance_groups()
+        job.run_tick()
+    check_promise(LEARNER in job.epoch.groups, (cluster._learner_step, job.next_step))

@@ -351,8 +351,7 @@ def _create_transfer_status(
         progress,
         rate,
         remaining_bytes / rate if rate else None,
-        group.heal.is_falling_behind
-        or (step_seconds is not None and replay_seconds > step_seconds),
+        group.heal.is_throttling or (step_seconds is not None and replay_seconds > step_seconds),
     )
 
 

@@ -118,7 +118,7 @@ def _plan_learner_hold(state: JobState, group: Group, members: list[Group]) -> f
     is_replaying = state.now - heal.marker_changed_at < THROTTLE_HOLD_SECONDS + 2 * interval_seconds
     # As a member, a group with a longer update would be removed as hung.
     if is_replaying and heal.get_mean_update_seconds() < state.settings.progress_timeout:
-        heal.sample_lag(lag, state.history.get_step_seconds(), state.now)
+        heal.sample_lag(lag, state.now)
     else:
         heal.reset_lag_samples()
     if state.now < heal.reserve_at and not heal.is_throttling:

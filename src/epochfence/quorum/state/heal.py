@@ -8,8 +8,6 @@ from epochfence.protocol.service_messages import Report
 
 STEADY_LAG_STEPS = 2
 LAG_SAMPLE_SECONDS = 10.0
-MAX_AWAITED_UPDATE_SECONDS, MAX_AWAITED_UPDATE_STEPS = 3.0, 3
-"""A learner that exceeds both per update throttles no job, which it would also slow as a member."""
 RATE_SAMPLE_COUNT = 32
 REPLAY_INTERVAL_COUNT = 16
 """More than the updates that a learner fetches at once, which may all arrive together."""
@@ -40,12 +38,8 @@ class HealState:
         """Since when the lag has stayed within STEADY_LAG_STEPS."""
         self.missed_hold_count = 0
         self._smallest_lag = math.inf
-        self.is_falling_behind = False
-        """Its lag did not fall while it replayed, or falls only because the job is throttled."""
         self.is_throttling = False
-        """The job is slowed until the learner has caught up."""
-        self._step_seconds = math.inf
-        """The shortest that the job had during this heal, since its holds lengthen the steps."""
+        """Its lag did not fall while it replayed, so the job is slowed until it has caught up."""
         self._lag_sample: tuple[float, int] | None = None
         self.report_count = 0
         """Of this incarnation's last reports, each within RECONNECT_SECONDS of the previous one."""
@@ -136,17 +130,14 @@ class HealState:
         if not 0 <= lag_steps - self._smallest_lag <= STEADY_LAG_STEPS:
             self._smallest_lag, self.steady_since = lag_steps, now
 
-    def sample_lag(self, lag_steps: int, step_seconds: float | None, now: float) -> None:
-        self._step_seconds = min(self._step_seconds, step_seconds or math.inf)
+    def sample_lag(self, lag_steps: int, now: float) -> None:
         sampled_at, sampled_lag = self._lag_sample = self._lag_sample or (now, lag_steps)
         if now - sampled_at > LAG_SAMPLE_SECONDS:
-            self.is_falling_behind = self.is_throttling or lag_steps >= sampled_lag
-            limit = max(MAX_AWAITED_UPDATE_SECONDS, MAX_AWAITED_UPDATE_STEPS * self._step_seconds)
-            self.is_throttling = self.is_falling_behind and self.get_mean_update_seconds() <= limit
+            self.is_throttling |= lag_steps >= sampled_lag
             self._lag_sample = (now, lag_steps)
 
     def reset_lag_samples(self) -> None:
-        self._lag_sample, self.is_falling_behind, self.is_throttling = None, False, False
+        self._lag_sample, self.is_throttling = None, False
 
     def miss_hold(self, reserve_at: float) -> None:
         self.missed_hold_count += 1
