@@ -125,7 +125,7 @@ A *mutation* is one changed line of the product. Nobody has reviewed the reviewe
 
 | Change | What was lost | Restored as |
 |---|---|---|
-| dd667a39 replaced `test_learner_with_a_very_slow_link_or_update_gains_on_the_job`, and widened the limit in `docs/guarantees.md` | The old test was right for 0.6.0's promise. A learner that needs more than both 3 s and three steps per update now stays out for as long as it is that slow; before, that took `--progress-timeout`. At 4 s per update, its lag was 220, 445 and 722 steps after 1, 2 and 3 minutes. The new test of a job that needs it has a lag of a few steps. With 425, the scripted job was still stalled after 80 s, and had offered no newer snapshot. That script has no retention, which may start a new copy in a real job. The old rule cost speed instead, so this is a trade and no fix. | Expected failure under the old name, and a known issue |
+| dd667a39 replaced `test_learner_with_a_very_slow_link_or_update_gains_on_the_job`, and widened the limit in `docs/guarantees.md` | The old test was right for 0.6.0's promise. A learner that needs more than both 3 s and three steps per update now stays out for as long as it is that slow; before, that took `--progress-timeout`. At 4 s per update, its lag was 220, 445 and 722 steps after 1, 2 and 3 minutes. The new test of a job that needs it has a lag of a few steps. With 425, the scripted job was still stalled after 80 s, and had offered no newer snapshot. That script has no retention, which may start a new copy in a real job. The old rule cost speed instead, so this is a trade and no fix. | Expected failure under the old name, and a known issue. The rule was [later undone](slow-learner-never-admitted.md), which restored that test file. |
 | `test_recall_ends_a_session_unless_its_leader_was_stalled` was deleted | The service's probe rightly replaces the two cases of a stalled leader: without the probe's verdict or without the recall, `test_busy_children.py` fails. But that file uses the simulator's leader. With an empty `Leader.leave_aggregator`, the test of real aggregator faults still passed. | Passing: `test_recall_ends_only_a_session_behind_an_aggregator`, which that mutation fails |
 | `test_stream_partitions.py` declares `has_common_seed` for `seeded_sources` | 0.6.0 runs that program correctly, which the reviewer confirmed, and it is now refused. The other new declarations are for partitions, which 0.6.0 got wrong. A refusal is better than the former guess, and the changelog names it. | Expected failure: `test_streams_with_their_own_sources_and_seeds_are_admitted`, and a known issue |
 | `test_known_bad_ranges.py` dropped its check of the stall's kind | Any stall counted as the known issue. The old check now fails, since a step that retries inside a range shows `non_finite_gradients`. | The check, with that third kind |

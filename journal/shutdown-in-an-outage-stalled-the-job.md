@@ -11,5 +11,6 @@
 **On real processes.** With three groups and a store that answered 503, the job saved 330 steps in the 72 s until the service exited, and its successor continued in the outage. After an outage of 20 s, the last step was uploaded.
 
 **Open.** An outage that begins between that read and the seal, or that affects only writes, still stalls the successor. A write as the probe was not tried.
+A model tester confirmed the second case with a proxy that answered every PUT with 503: the job saved no step for 69 s, and the successor then waited for the store. Release 0.6.0 passes that run.
 
 **Tests.** `test_shutdown_in_an_outage_trains_until_the_store_answers` and `test_restart_after_a_shutdown_in_an_outage_resumes` in `tests/scenarios/test_last_upload.py`.

@@ -25,11 +25,15 @@ which failed `test_learner_with_a_very_slow_link_or_update_gains_on_the_job`, an
 A learner that replays 15 updates per minute cannot gain on a job that keeps half of its 300 steps per minute, so no rule passes both
 tests, unless it admits the learner in their last seconds. A slow job loses no group, and a drain restores its speed.
 
-**Decision in 0.7.0.** That attempt is now the rule, and the test that it failed was replaced. The same run shows why: once admitted, that group slowed the job twelvefold for good,
-so the minutes of holds bought a worse job. A learner that needs more than both 3 s and three steps per update gets no throttling hold. It is admitted once it is faster, or once the job
-stalls without it, and the status marks it. The step is the shortest of the heal, since holds lengthen it. Learners below that limit still throttle the job until they have caught up,
-which takes minutes at 2.5 s per update beside steps of 0.2 s. Holding the job for a new copy would cost less than such a replay, but it is a stall of unbounded length.
-The new rule ran only against the scripted service, not on a real link.
+**The same attempt failed again in 0.7.0.** dd667a39 made it the rule, and replaced the test that it failed. The reasoning was that such a group slows the job as a member too,
+twelvefold in the run above. The rule compared the learner with the shortest step of the heal, and ran only against the scripted service, not on a real link.
+
+A model tester then ran three groups with computations of 0.8 s and a gradient of 2 MB, one of them behind 4 Mbit/s, and killed that group's process once. It was not admitted in five of five runs of 120 to 600 s,
+and the job stayed at its minimum. Release 0.6.0 admitted it after 450 s. The wrong guess was that the heal's steps show the job's speed: they are short only because the slow link is absent.
+The update took 4 s, which is less than the 5.3 s of a step with that group. A [review](review-of-changed-tests-0.7.md) also found that the rule had weakened a promise.
+
+The rule is undone, and the old test is back. The slowdown is again a known issue, with `test_learner_behind_a_slow_link_is_admitted_or_leaves_the_job_its_speed` as its expected failure.
+Two options were not tried: a comparison with the steps of the last epoch that had the group, which an added group lacks, and one hold for a copy of the head, which is a stall of unbounded length.
 
 `is_falling_behind` compared the learner with the step time that its own holds had lengthened. It is now also set while the learner
-throttles the job: `test_status_marks_the_learner_with_a_slow_link`.
+throttles the job: `test_status_marks_the_learner_whose_link_slows_the_job`.
