@@ -32,7 +32,7 @@ A model tester then ran three groups with computations of 0.8 s and a gradient o
 and the job stayed at its minimum. Release 0.6.0 admitted it after 450 s. The wrong guess was that the heal's steps show the job's speed: they are short only because the slow link is absent.
 The update took 4 s, which is less than the 5.3 s of a step with that group. A [review](review-of-changed-tests-0.7.md) also found that the rule had weakened a promise.
 
-The rule is undone, and the old test is back. The slowdown is again a known issue, with `test_learner_behind_a_slow_link_is_admitted_or_leaves_the_job_its_speed` as its expected failure.
+The rule is undone, and the old test is back. The tester's job then admitted the group after 493 and 497 s, in two runs on four cores that also ran tests. The slowdown is again a known issue, with `test_learner_behind_a_slow_link_is_admitted_or_leaves_the_job_its_speed` as its expected failure.
 Two options were not tried: a comparison with the steps of the last epoch that had the group, which an added group lacks, and one hold for a copy of the head, which is a stall of unbounded length.
 
 `is_falling_behind` compared the learner with the step time that its own holds had lengthened. It is now also set while the learner

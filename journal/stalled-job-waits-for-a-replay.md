@@ -5,7 +5,7 @@ This bug is open, and release 0.6.0 has it too.
 **Found by.** A model tester, with three groups, a gradient and a state of 2 MB, and one group behind 4 Mbit/s. While that group was a learner, another group was lost for good.
 
 **Symptom.** The two healthy groups met the minimum, but the next step took 169 s on 0.6.0 (one run), although a copy of the head takes 4 s. At 10 Mbit/s, where the learner had been admitted, it took 3 s.
-With the [rule that kept such a learner outside](slow-learner-never-admitted.md), it took 120 s, over 182 s and over 302 s. The status advises nothing. No step is lost.
+With the [rule that kept such a learner outside](slow-learner-never-admitted.md), it took 120 s, over 182 s and over 302 s, and after that rule was undone, 234 s (one run). The status advises nothing. No step is lost.
 
 **Cause.** The learner keeps its snapshot when the job stalls, so it replays its whole backlog of about 100 updates. `checkpoints.select_snapshot` would choose the head in a stall,
 but `transfers._announce_transfers` calls it only for a learner without a transfer and without a retained snapshot.
