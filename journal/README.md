@@ -642,6 +642,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A joiner's slow first computation stalled the job and killed the joiner](slow-first-computation.md)
 - [A killed group was shown as finished](killed-group-shown-as-finished.md)
 - [A learner that was slower than the job was never admitted](slow-learner-never-admitted.md)
+- [A stalled job waits minutes for a learner's replay](stalled-job-waits-for-a-replay.md)
 - [A link that lost large packets stalled a healthy majority](lost-directive-stalled-a-majority.md)
 - [A live member missed `on_saved`](on-saved-skipped.md)
 - [A logger of the rate was refused as a scheduler](rate-logger-refused.md)
