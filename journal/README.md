@@ -178,6 +178,10 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### Frameworks
 
+- [A DataModule's load detached its dataset](lightning-load-detached-dataset.md)
+- [A loader kept its DataModule's initial state after a resume](lightning-loader-kept-initial-state.md)
+- [A repeated start hook saw the later state of its callback](repeated-start-hook-saw-later-state.md)
+- [A repeated `on_train_batch_end` assigned from a dry run's loss](repeated-batch-end-saw-dry-run-loss.md)
 - [A loader did not follow its DataModule's saved state](lightning-loader-missed-datamodule-state.md)
 - [A DataModule loaded a stale state in every step](lightning-datamodule-loaded-stale-state.md)
 - [A held iterator refused the continuation of an Accelerate job](held-iterator-refused-continuation.md)
@@ -423,6 +427,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### PyTorch and data loading
 
+- [A `break` in a predicted trial dropped the last step](break-in-predicted-trial-dropped-step.md)
+- [Streams with a fixed order and additive noise were refused](additive-noise-was-refused.md)
 - [A "first" buffer was spliced from several batches](list-spliced-integer-buffer.md)
 - [A DiLoCo loop ended after a stall, and kept local weights after `break`](diloco-loop-ended-early.md)
 - [A GradScaler shrank DiLoCo's outer step](diloco-scaler-shrank-outer-step.md)
