@@ -3,6 +3,65 @@
 Rows are those of BUGS.md. "Fixed" includes a refusal that comes before the damage. Each bug's own entry has its cause, its test and its failed attempts.
 All testers and reviewers are models. A *tested* fix had a new tester for about 30 minutes, on a saturated machine.
 
+## After session 2
+
+CI refused session 1 for one racy test, so its commits land with these. This section replaces the next one where they differ. Stored formats are those of session 1.
+
+### Do these first
+
+1. **Open regressions from 0.6.0.** Each has a row in the known issues.
+
+   | Regression | Test |
+   |---|---|
+   | Wrong: a `break` at a step's index drops that step if every step reads an undeclared statistic. Parameters that a program copies itself before a `break` can be one step old. | Expected failures |
+   | Refusal: streams that shuffle a fixed shard with a global generator, or add noise, need `has_common_seed`. An unseeded DataModule state is refused too. | Expected failures for the streams |
+   | Refusal: a module reads the saved state of its DataModule or callback through an attribute; guarded or nested assignments; a stop in the step that first fills a cache | Expected failures |
+   | Stall: SIGTERM to a service while its store refuses only writes; a rollback into an earlier loop in an outage of the store | None |
+   | Speed: a new job's start takes 2.6 to 2.9 times DDP's instead of 1.2 to 1.6. Equal saturated links are about 3% slower. Faults beside a slow link stall longer. | Benchmarks |
+
+2. **The checks of module attributes have caused new regressions after each of three testers.** Consider deleting a part of them before another patch.
+3. Session 2 made one check weaker than session 1 left it: an attribute that only isolated steps read is no longer refused after two passed trials (expected failure). Two more narrow cases can pass by analysis, without a test.
+
+### Rows
+
+| Row | State | What is open | Cost | Tester |
+|---|---|---|---|---|
+| limit-1 | **Partly fixed:** 95 s became 60 to 65 s at 256 x 8, and 45 to 49 s with 8 groups | P5 and the target of 55 s at full size: the service's admission of launchers, and one warm-up. K100. The recovery stays incomplete during these heals, unlike R2's wording. | | No find; late groups with a newer history were not reached |
+| limit-2 | Fixed: 44 threads, and 1.6 times the CPU time at 128 groups | Updates over 4 to 6 MiB are not bundled. An admission still aborts other transfers. | Fewer than three alternating runs | No find |
+| limit-3 | The discarded copy is fixed. | **K105:** its fix kept a healthy group out for good, and is undone. | | One regression, undone |
+| limit-4 | Fixed | K112 under overload | A recall comes 0.2 s later. | No find |
+| limit-5 | Fixed for batches that raise | Ranges that kill by a signal, come in the last steps, or exceed 4,000 batches; four adjacent batches in a list | C37 counts one long range as one failure. | One wrong answer, fixed |
+| limit-6 | Fixed | | | Not near 16 MiB |
+| limit-7 | Fixed | | A healing machine that falls silent is replaced after 10 s instead of 2.5 s. | The planner was not read; 2,048 launchers made no false move in one counted run |
+| limit-8 | The stripe's copy is paced, and false stalls are fixed. | **`storm-1000.toml` still fails** (1.4 to 1.6 s). The takeover at 2,048 x 64, K25 to K27 and K111 were **not tried**. | `serve` has a second option parser, for a gain that an idle machine did not show. | Only the handshake |
+| limit-9 | Mostly fixed: mean 0.36 s, longest 0.70 s | Few large tensors | The total delay is unchanged. | No find |
+
+| Target | Result |
+|---|---|
+| Resume, 55 s | **Missed:** 60.1 and 61.1 s; pool 64.7 s |
+| A learner's threads and CPU time | Met with updates of 1 MiB |
+| A heal beside a saturated all-reduce, 1.3 | **Missed:** 1.24 to 1.55, against 1.14 to 1.40 in 0.6.0. The 2.5 did not reappear, and nothing was changed for it. |
+| Equal links, 1.1 | **Missed** narrowly: 1.11, 1.16 and 1.12, against 1.08, 1.17 and 1.07 |
+| One link in 16 at half the rate, 1.25 | Met in six of seven runs of 32 groups: 1.16 to 1.27, against 2.1 to 2.2. Not run on separate machines. |
+| Step over DDP's, 1.02 | **Missed:** 1.08 to 1.11. Not attempted. |
+
+[The main job's entry](time-of-the-main-job.md) has the cluster's tables. Only the heals of a waiting recovery have a new invariant in the simulator. The other new rules have only scenarios or tests.
+
+### New finds
+
+| Tester | Finds | State |
+|---|---|---|
+| `tester-core` | 8, with two wrong results. Its 23 random jobs lost no step. | Fixed, except a frozen machine that stalls the next stage |
+| `tester-clients` | 10 regressions or remainders, with two wrong results | Fixed or refused, except the read of a DataModule through an attribute |
+| `tester-operator` | 7, with four regressions | Fixed. Its lead that an upgraded DiLoCo job of two fragments ends with other weights was **not investigated**. |
+| `tester-resume` | 2: a regression that skipped healthy batches, and a short bad range that ends a job | The first is fixed. |
+| `tester-data` | 2 stalls, and no wrong result in 17 random jobs | K105's fix is undone. A stalled job's wait for a long replay is open. |
+| `tester-stops` | 4 regressions, all stalls or exits | Two are fixed. The two in an outage of the store are open. |
+| `tester-checks` | A loss, six wrong results and a refusal | The loss and two wrong results are fixed. **Open:** a repeated start hook, a loader that misses restored state, a `break` in a trial, an attribute from `outputs`, and the refusal |
+
+The fixers also found that a rollback's restart can overwrite an earlier stage's saved result, which is an open wrong result.
+Two tests of the repair can still fail if their process gets no CPU for 2 s. The GPU machine again did not start, in two tries.
+
 ## After session 1
 
 `run.py loss guard wrong` passed 86 of 88 scripts on f4116702. The other two need ports, which pass. No controls were run.

@@ -193,4 +193,19 @@ five of the eight steps. On 128 machines the fault-free step took 5.55 s with fi
 Both histories **failed** the checker, without a lost or wrong step. Their first steps came after 61.7 and 63.3 s, since a new job with distinct initial states also copies for 40 s. The pool also removed one healthy group for a silence of 1 s,
 2 s after its first epoch had started. I did not diagnose that. A new job's step 1 now follows step 0 after 16 s instead of 6 s, because of its two warm-ups.
 
+### The step against DDP
+
+I changed nothing for this target of 1.02. `full_size.py --steps 4 --data-dirs /dev/shm` alternated on a fresh machine, with three real members of 2.5 GB on 12 cores.
+
+| | 0.6.0 | 62bd038b |
+|---|---|---|
+| Step over DDP's | 1.49 on untouched memory, 1.08, 1.07 | 1.11, 1.09, 1.08 |
+| Step over its roofline at the measured memory rate | 1.49, 1.02, 1.08 | 1.05, 1.08, 1.06 |
+| Start to the first step, s | 7.1, 5.3, 4.8 | 9.7, 9.5, 9.7 |
+
+The roofline itself is 1.01 to 1.06 of DDP's step, since verifying the state and detecting late changes read four more gradients' worth of memory. The known way to move that work breaks an assumption of the adoption of a dead group's batch,
+and was not modelled. **The start has regressed** by the two warm-ups of a new job.
+
+### A lead
+
 In the resumes of both versions, some launchers logged an `InvalidStateError` from a cancelled `sock_accept` of asyncio. I saw no effect of it.
