@@ -162,3 +162,23 @@ The reviewer found none by reading, and no run failed. Three to five test proces
 The new tests of the collective and of healing ran at least 15 times, except for the large manifest and the frame limit, which ran 6 times like `tests/repair`.
 Those of members with slow links ran 18 times, those of launchers and rollbacks 8, those of resumed warm-ups 3 to 6, and those of frameworks once.
 The new tests in `tests/torch_adapter` were only read.
+
+## Verdicts on the changes after 695c6063
+
+A model reviewer, who wrote none of the changes, read every change in `tests`, `scenarios` and `src/epochfence/testing` from 695c6063 to **5944898f**.
+No scenario file, checker rule or simulator excuse has changed. Nobody has reviewed the reviewer's own three edits, which are marked below.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `test_module_may_read_saved_state_through_an_attribute` became an expected failure | **Weaker**, and listed as a known issue | Its fix was [undone](lightning-loader-missed-datamodule-state.md), since it hid unsaved state. The marker accepted any `AssertionError`, so also a wrong weight, a crash or a timeout. Reviewer's edit: it accepts only the refusal that names the attribute. |
+| `has_common_seed = False` in `accumulating_worker.py` | **Weaker**, and listed as a known issue | The declaration makes a correct program of 0.6.0 pass, which is now refused without it. The assertions are unchanged. The existing row and expected failure had another cause, a stream's own `generator`. The worker uses the global one, and is refused only with two ranks, where a stream has 25 items: the probe reads 48, and so reaches the commonly seeded first item of the second pass. A run refused 47 items and accepted 48. Reviewer's edit: the row names that case, and `test_short_shards_with_noise_from_the_global_generator_are_accepted` is its expected failure. |
+| The simulator's crashing batches send `ProgramRaised` | **Weaker** for mass exits, and listed as a known issue | `test_range_that_crashes_many_groups_at_once_is_quarantined` had silent kills, and now has exceptions. The product no longer passes the former, since it moved batches for preemptions. `test_job_passes_a_range_that_kills_many_groups_at_once` keeps that trigger as an expected failure. Only mass exits read the message, so the other scenarios are equal. No random seed has a silent crash on a batch any more. |
+| `test_slow_admission.py` | Equal to 0.6.0, and stricter by one new test | Apart from that test, the file is that of 0.6.0 again. The deleted tests required the undone rule. The job's speed beside a slow learner is an expected failure again, with a known issue. The deleted admission to a stalled job is the new test's passing control. |
+| 18cb6ef8: the recall, the seeded streams and the stall's kind | Stricter | They add checks. |
+| 18cb6ef8: the repair fixture stretches the token beforehand | Equal | No timeout, fault or assertion has changed, and a member does the same before any repair. |
+| `start_large_job` takes options | Equal | Its default is the former job. |
+
+**Races in new tests.** `test_code_after_an_earlier_stage_sees_only_its_own_result` read the retained checkpoints once, about 20 steps into its stage.
+If no checkpoint of that stage was complete yet, `min` raised a `ValueError`, which fails the test. No run showed that. Reviewer's edit: it waits for that checkpoint.
+Its `rollback` command returns only after the restart, as a run with blocked restarts confirmed, so its last read has no race.
+The new tests of launchers and of `ProgramRaised` ran three times on two contended cores, and `test_noisy_start.py` also passed with nine delays of one group from 0.1 to 6 s. The new tests of frameworks and of `tests/torch_adapter` were only read.

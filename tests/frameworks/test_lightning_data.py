@@ -5,6 +5,7 @@ import pytest
 import torch
 from frameworks.script_job import ScriptJob
 from frameworks.test_lightning_scripts import Module
+from jobs.known_issues import check_promise, mark_known_issue
 from torch.utils.data import BatchSampler, DataLoader, DistributedSampler, SequentialSampler
 
 from epochfence import ConfigurationError, RefusedError
@@ -239,16 +240,21 @@ def read_saved_level(script, base_class):
 
     module, loader = CurriculumModule(), DataLoader(SAMPLES, 4)
     module.curriculum = curriculum = Curriculum()
-    if base_class is lightning.Callback:
-        create_trainer(script, max_epochs=3, callbacks=[curriculum]).fit(module, loader)
-    else:
-        curriculum.train_dataloader = lambda: loader
-        create_trainer(script, max_epochs=3).fit(module, datamodule=curriculum)
+    try:
+        if base_class is lightning.Callback:
+            create_trainer(script, max_epochs=3, callbacks=[curriculum]).fit(module, loader)
+        else:
+            curriculum.train_dataloader = lambda: loader
+            create_trainer(script, max_epochs=3).fit(module, datamodule=curriculum)
+    except ConfigurationError as error:
+        return str(error)
     return module.weight.item()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the scan takes the whole object for unsaved")
+@mark_known_issue("the scan takes the whole object for unsaved")
 @pytest.mark.parametrize("base_class", [lightning.LightningDataModule, lightning.Callback])
 def test_module_may_read_saved_state_through_an_attribute(tmp_path, base_class):
     job = ScriptJob(tmp_path, read_saved_level)
-    assert job.run_groups(base_class=base_class) == [4 * (1 + 2 + 3)]
+    (result,) = job.run_groups(base_class=base_class)
+    check_promise("has changed model.curriculum" not in str(result), result)
+    assert result == 4 * (1 + 2 + 3)

@@ -115,8 +115,12 @@ def test_restart_is_no_failure_if_a_wrapper_hides_the_program_file(workspace):
 def test_code_after_an_earlier_stage_sees_only_its_own_result(workspace):
     options = ("--checkpoint-interval=10", "--retention-interval=0.001")
     _, quorum = start_last_loop(workspace, *options, *create_command([3], [20, *ENDLESS]))
-    points = fetch_status(parse_addresses(quorum)).retained_checkpoints
-    step = min(point.step for point in points if point.step > 3)
+
+    def list_later_steps():
+        points = fetch_status(parse_addresses(quorum)).retained_checkpoints
+        return [point.step for point in points if point.step > 3]
+
+    step = min(wait_for_result(list_later_steps, "a retained checkpoint of the second stage"))
     workspace.run_command("rollback", f"--quorum={quorum}", f"--to-step={step}", "--yes")
     indexes = {event.index for event in workspace.get_events("loop_ended", final_step=3)}
     check_promise(indexes == {3}, indexes)

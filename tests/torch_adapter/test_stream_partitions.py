@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 import torch
 from jobs.known_issues import check_promise, parametrize_trigger
+from torch_adapter.accumulating_worker import SampleStream
 from torch_adapter.test_loader import create_loader
 from torch_adapter.test_replica import cluster as cluster
 from torch_adapter.test_stateful_streams import CountingStream, train_steps
@@ -351,6 +352,15 @@ def test_fixed_shards_with_additive_noise_are_accepted(is_declared):
     stream_type = declare_seed(NoisyShard, False) if is_declared else NoisyShard
     try:
         create_loader(stream_type, BATCH_SIZE, stream_count=STREAM_COUNT)
+    except ConfigurationError as error:
+        check_promise("has_common_seed" not in str(error), error)
+        raise
+
+
+@parametrize_trigger("stream_count", 2, 4, "the probe reads the first item of the second pass")
+def test_short_shards_with_noise_from_the_global_generator_are_accepted(stream_count):
+    try:
+        create_loader(declare_seed(SampleStream, None), 5, stream_count=stream_count)
     except ConfigurationError as error:
         check_promise("has_common_seed" not in str(error), error)
         raise
