@@ -67,6 +67,9 @@ of them was retained, so the rollback never began. Those steps now last long eno
 That value is 63/64 of the default receive buffer, so the kernel had recomputed the clamp between the product's `setsockopt` and the test's `getsockopt`, presumably for an arriving packet. No program can prevent that,
 and the product restores the clamp after its next read. The test now requires that call after every read, and compares the kernel's value once no further packet can arrive. It fails without the call.
 
+**Every thread stretched the token.** `test_error_does_not_grow_with_the_group_count[17-257]` failed in a run of CI. `lru_cache` lets concurrent callers compute the same missing value, so 99 connecting threads each ran scrypt.
+On one core the test took 11 s, and 0.4 s with a lock around the first computation. The test is unchanged, and `test_concurrent_callers_share_one_computation` shows the cause. The next paragraph predates scrypt, so it has another cause.
+
 **Open: `test_error_does_not_grow_with_the_group_count`.** With 37 members in one process, it takes 0.5 s, or over 10 s while about 250 threads
 connect on one CPU. It exceeded its 60 s once, on a loaded machine. A longer switch interval or challenge timeout did not help. The test is unchanged.
 

@@ -4,6 +4,7 @@ import hashlib
 import hmac
 import os
 import struct
+import threading
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import lru_cache
@@ -62,10 +63,22 @@ def get_credentials(token: Token) -> Credentials:
     return Credentials(token) if isinstance(token, str) else token
 
 
+_stretch_lock = threading.Lock()
+
+
+@lru_cache(maxsize=16)
+def _run_scrypt(secret: bytes) -> bytes:
+    return hashlib.scrypt(secret, salt=b"epochfence", n=1 << 14, r=8, p=1, dklen=32)
+
+
 @lru_cache(maxsize=16)
 def stretch_secret(secret: bytes) -> bytes:
-    """Return a key of which each guess costs 16 MiB and tens of milliseconds."""
-    return hashlib.scrypt(secret, salt=b"epochfence", n=1 << 14, r=8, p=1, dklen=32)
+    """Return a key of which each guess costs 16 MiB and tens of milliseconds.
+
+    `lru_cache` lets every concurrent caller compute a missing value, so those wait for the first.
+    """
+    with _stretch_lock:
+        return _run_scrypt(secret)
 
 
 @lru_cache(maxsize=16)
