@@ -53,3 +53,9 @@ The 3 groups with 300 non-finite batches were at step 72 after 200 s. In a secon
 **Tests.** `tests/scenarios/test_bad_ranges.py`, and the expected failure in `test_known_bad_ranges.py`.
 
 The rule for mass exits had a regression, which [a later entry](mass-exits-skipped-healthy-batches.md) describes.
+
+## Open finds of the last tester
+
+The model tester `tester-last` showed that the rule trusts the final step of the current loop. After two transient mass exceptions, a `break` one step later left two healthy batches pending, which 0.6.0 trained
+(`test_transient_exceptions_before_an_early_end_skip_no_batch`). A range near the end of any loop, or in a program without a `with` block, still ends the job. Those two have no test of their own.
+The rule stays, because a continued job trains the pending batches, whereas the old stall never ended. No fix was tried.

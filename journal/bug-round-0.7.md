@@ -14,6 +14,7 @@ CI refused session 1 for one racy test, so its commits land with these. This sec
    | Regression | Test |
    |---|---|
    | Wrong: a `break` at a step's index drops that step if every step reads an undeclared statistic. Parameters that a program copies itself before a `break` can be one step old. | Expected failures |
+   | Wrong: transient exceptions of over 8 groups, twice in a step just before a `break`, leave healthy batches pending. 0.6.0 did so only for up to 8 groups. | Expected failure |
    | Refusal: streams that shuffle a fixed shard with a global generator, or add noise, need `has_common_seed`. An unseeded DataModule state is refused too. | Expected failures for the streams |
    | Refusal: a module reads the saved state of its DataModule or callback through an attribute; guarded or nested assignments; a stop in the step that first fills a cache | Expected failures |
    | Stall: SIGTERM to a service while its store refuses only writes; a rollback into an earlier loop in an outage of the store | None |
@@ -30,7 +31,7 @@ CI refused session 1 for one racy test, so its commits land with these. This sec
 | limit-2 | Fixed: 44 threads, and 1.6 times the CPU time at 128 groups | Updates over 4 to 6 MiB are not bundled. An admission still aborts other transfers. | Fewer than three alternating runs | No find |
 | limit-3 | The discarded copy is fixed. | **K105:** its fix kept a healthy group out for good, and is undone. | | One regression, undone |
 | limit-4 | Fixed | K112 under overload | A recall comes 0.2 s later. | No find |
-| limit-5 | Fixed for batches that raise | Ranges that kill by a signal, come in the last steps, or exceed 4,000 batches; four adjacent batches in a list | C37 counts one long range as one failure. | One wrong answer, fixed |
+| limit-5 | Partly fixed: batches that raise inside `with` | Ranges that kill by a signal, come in the last steps of any loop, or exceed 4,000 batches; four adjacent batches in a list | C37 counts one long range as one failure. | One wrong answer is fixed, and one is open. |
 | limit-6 | Fixed | | | Not near 16 MiB |
 | limit-7 | Fixed | | A healing machine that falls silent is replaced after 10 s instead of 2.5 s. | The planner was not read; 2,048 launchers made no false move in one counted run |
 | limit-8 | The stripe's copy is paced, and false stalls are fixed. | **`storm-1000.toml` still fails** (1.4 to 1.6 s). The takeover at 2,048 x 64, K25 to K27 and K111 were **not tried**. | `serve` has a second option parser, for a gain that an idle machine did not show. | Only the handshake |
@@ -58,6 +59,7 @@ CI refused session 1 for one racy test, so its commits land with these. This sec
 | `tester-data` | 2 stalls, and no wrong result in 17 random jobs | K105's fix is undone. A stalled job's wait for a long replay is open. |
 | `tester-stops` | 4 regressions, all stalls or exits | Two are fixed. The two in an outage of the store are open. |
 | `tester-checks` | A loss, six wrong results and a refusal | The loss and two wrong results are fixed. **Open:** a repeated start hook, a loader that misses restored state, a `break` in a trial, an attribute from `outputs`, and the refusal |
+| `tester-last` | 3, all in the rule for mass exits | Open. The first is the regression above. **256 groups never pass a range if their loops have under about 66 steps,** by the rule's formula. |
 
 The fixers also found that a rollback's restart can overwrite an earlier stage's saved result, which is an open wrong result.
 Two tests of the repair can still fail if their process gets no CPU for 2 s. The GPU machine again did not start, in two tries.

@@ -4,7 +4,7 @@ from collections import Counter
 
 from jobs.known_issues import check_promise, parametrize_trigger
 from scenarios.runner import ScenarioRunner
-from scenarios.test_bad_ranges import start_large_job
+from scenarios.test_bad_ranges import LARGE_JOB_GROUPS, kill_all_groups, start_large_job
 from scenarios.test_known_omissions import get_status, start_scenario
 
 from epochfence.launcher.policy import MAX_STALLED_FAILURES_OF_ALL
@@ -41,3 +41,17 @@ def test_crashing_batches_of_one_list_stay_within_the_launchers_failure_limit(ba
     runner.run_script("restart-hung-groups 30")
     assert crash_counts
     check_promise(max(crash_counts.values()) < MAX_STALLED_FAILURES_OF_ALL, str(crash_counts))
+
+
+@parametrize_trigger("options", "final_step=10", "", "the service knows nothing of a later break")
+def test_transient_exceptions_before_an_early_end_skip_no_batch(options):
+    runner = start_large_job(12, options)
+    runner.run_script("wait A saved_step>8\nsleep 0.1\nbad-batches 0:99999 exited")
+    kill_all_groups(runner, 1)
+    runner.run_script("restart-hung-groups 6")
+    runner.job.bad_batches.clear()
+    assert get_status(runner).saved_step == 9
+    runner.run_script(f"start {LARGE_JOB_GROUPS}\nwait A saved_step>9")
+    assert get_status(runner).saved_step == 10
+    indexes = sorted(runner.job.invariants.branch.used_batches)
+    check_promise(indexes == list(range(len(indexes))), "a break after step 10 leaves a gap")
