@@ -7,6 +7,9 @@ All testers and reviewers are models. A *tested* fix had a new tester for about 
 
 CI refused session 1 for one racy test, so its commits land with these. This section replaces the next one where they differ. Stored formats are those of session 1.
 
+`.ci/run` passed on d92e041d in a fresh clone, in 17 minutes, and `run.py limit` passed 13 of 13 scripts there. The script of the early bad range passes although that job is still slow: it had saved step 62 after 200 s.
+The sections `loss`, `guard` and `wrong` were rerun only in parts. The lock around the token's stretching had no tester.
+
 ### Do these first
 
 1. **Open regressions from 0.6.0.** Each has a row in the known issues.
