@@ -555,16 +555,76 @@ def test_saved_state_after_an_unpredicted_read_is_the_submitted_step(tmp_path):
                 check_promise(replica.wait_for_saved_step() == step.index)
 
 
-@parametrize_trigger("derived", ["model.total"], [], "the program leaves in a predicted trial")
-def test_break_at_an_index_saves_that_step(tmp_path, derived):
+def break_in_trial(directory, begin_step=lambda *_: None, end_step=lambda *_: None, **options):
+    """Read a statistic in every step, and leave at index 7. Return the saved step and state."""
     (program := Program()).model.total = 0
-    with open_replica(tmp_path, program, derived_attributes=derived) as replica:
+    with open_replica(directory, program, **options) as replica:
         for step in replica.iter_steps(20):
             program.model.total = 0.9 * program.model.total + 1
+            begin_step(program.model, step)
             program.run_step(step.index, replica.submit_gradients)
+            end_step(program.model, step)
             if step.index >= 7:
                 break
-        check_promise(replica.wait_for_saved_step() == 7)
+        return replica.wait_for_saved_step(), copy.deepcopy(program.model.state_dict())
+
+
+def log_and_clear_gradients(model, step):
+    if not step.is_warmup:
+        print(model.total)
+    model.zero_grad(set_to_none=False)
+
+
+@pytest.mark.parametrize("derived", [["model.total"], []])
+def test_break_at_an_index_saves_that_step(tmp_path, derived):
+    saved_step, state = break_in_trial(
+        tmp_path, end_step=log_and_clear_gradients, derived_attributes=derived
+    )
+    assert saved_step == 7
+    assert_plain_result(state, Program, 7)
+    assert_plain_result(Program().run_job(tmp_path, 9), Program, 9)
+
+
+def test_break_saves_the_weight_and_the_metrics_of_its_trial(tmp_path):
+    def run_job(name, **options):
+        (program := Program()).model.total = 0
+        with open_replica(tmp_path / name, program, **options) as replica:
+            for step in replica.iter_steps(20):
+                program.model.total = 0.9 * program.model.total + 1
+                replica.backward(program.model(torch.rand(3)).sum(), weight=step.index)
+                replica.submit_gradients(metrics={"index": step.index})
+                if step.index >= 7:
+                    break
+            assert replica.wait_for_saved_step() == 7 and replica.metrics == {"index": 7}
+        return {name: value.tolist() for name, value in program.model.state_dict().items()}
+
+    assert run_job("trials") == run_job("declared", derived_attributes=["model.total"])
+
+
+def read_new_attribute(model, step):
+    model.previous_flag = getattr(model, "flag", None)
+    if step.index == 6:
+        model.flag = True
+
+
+UNUSABLE_TRIALS = {
+    "is_warmup": {"begin_step": lambda _, step: step.is_warmup},
+    "state_dict": {"end_step": lambda model, _: model.state_dict()},
+    "new_attribute": {"begin_step": read_new_attribute},
+}
+
+
+@pytest.mark.parametrize("name", UNUSABLE_TRIALS)
+def test_break_submits_no_trial_that_may_differ_from_its_step(tmp_path, caplog, name):
+    saved_step, state = break_in_trial(tmp_path, **UNUSABLE_TRIALS[name])
+    assert saved_step == 6 and "step 7 is not saved" in caplog.text
+    assert_plain_result(state, Program, 6)
+
+
+@parametrize_trigger("derived", ["model.total"], [], "the trial may have skipped a part of step 7")
+def test_break_at_an_index_saves_a_step_that_reads_is_warmup(tmp_path, derived):
+    options = UNUSABLE_TRIALS["is_warmup"]
+    check_promise(break_in_trial(tmp_path, derived_attributes=derived, **options)[0] == 7)
 
 
 def read_saved_state(replica, model):

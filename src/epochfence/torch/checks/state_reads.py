@@ -1,4 +1,4 @@
-"""Observes whether the program saves or copies its model."""
+"""Observes whether the program saves or copies its model, or reads `Step.is_warmup`."""
 
 from contextlib import ExitStack
 from functools import partial
@@ -6,6 +6,23 @@ from typing import Any
 
 from torch import nn
 from torch.jit import ScriptModule
+
+from epochfence.protocol.steps import Step
+
+
+class ObservedStep(Step):
+    """A program that has not read `is_warmup` computes a warm-up exactly as it computes a step."""
+
+    is_warmup_read = _is_warmup = False
+
+    @property
+    def is_warmup(self) -> bool:
+        vars(self)["is_warmup_read"] = True
+        return self._is_warmup
+
+    @is_warmup.setter
+    def is_warmup(self, value: bool) -> None:
+        vars(self)["_is_warmup"] = value
 
 
 class StateReadHook:

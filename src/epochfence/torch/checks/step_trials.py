@@ -3,14 +3,14 @@
 A *trial* repeats the step's own batches, while the dirty attributes have their initial values.
 It precedes the step as a warm-up if the previous one has predicted a stale read. Otherwise it
 follows the step, like the repetition of an aborted one, and the submission waits for it. The job
-gets only the step's own results.
+gets only the step's own results, unless the program leaves its loop after a preceding trial.
 """
 
 import logging
 import weakref
 from collections.abc import Callable, Collection, Mapping
 from contextlib import ExitStack, suppress
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field, fields
 from typing import Any, NamedTuple, SupportsFloat
 
 from torch import nn
@@ -28,7 +28,7 @@ from epochfence.torch.checks.attribute_record import (
     pack_record,
 )
 from epochfence.torch.checks.module_state import ModuleStateGuard, create_refusal, describe_paths
-from epochfence.torch.checks.state_reads import StateReadHook
+from epochfence.torch.checks.state_reads import ObservedStep, StateReadHook
 from epochfence.torch.checks.step_results import Summary
 from epochfence.torch.checks.variables import SavedObjects
 from epochfence.torch.parallel.rank_votes import RankVotes
@@ -49,11 +49,20 @@ class StepSubmission(NamedTuple):
     weight: SupportsFloat | None
 
 
+def _copy_submission(submission: StepSubmission) -> StepSubmission:
+    """The program or the next backward pass may reuse the memory of the gradients."""
+    arrays = {key: copy_gradient(value) for key, value in submission.contribution.items()}
+    metrics = None if submission.metrics is None else dict(submission.metrics)
+    return StepSubmission(arrays, metrics, submission.weight)
+
+
 @dataclass
 class _Trial:
     reset_paths: set[str]
     submission: StepSubmission | None = None
     """That of the step, if the trial follows it."""
+    substitute: StepSubmission | None = None
+    """That of a trial that precedes its step. A `break` submits it instead of the step's."""
     results: dict[int, Summary] = field(default_factory=dict)
     earlier_results: tuple[dict[int, Summary], ...] = ()
     has_begun: bool = False
@@ -69,6 +78,8 @@ class StepTrials:
         saved: SavedObjects,
         derived_attributes: Collection[str],
         local_model: nn.Module | None = None,
+        *,
+        is_only_rank: bool = False,
     ) -> None:
         """The steps of DiLoCo run `local_model` instead of the model of `state`."""
         self._core, self._state, self._votes = core, state, votes
@@ -76,6 +87,9 @@ class StepTrials:
         self.guard = ModuleStateGuard(model, saved, derived_attributes)
         self._is_framework = core.settings.has_partial_warmups
         """A framework repeats a step only after its first computation, from `begin_batches`."""
+        self._allows_substitutes = is_only_rank and local_model is None
+        """An exception also ends a loop, and would make its rank wait for the sibling ranks."""
+        self._warmup: ObservedStep | None = None
         self._previous_replica_step = _ended_steps.get(model, -1)
         self._decoded: tuple[str, Mapping[str, str]] = "", {}
         self._packed: tuple[Mapping[str, str], Any] = {}, create_empty_record()
@@ -133,7 +147,12 @@ class StepTrials:
         if not self._is_framework:
             self._reset_attributes()
         # The code after the submission that applies the update must not see a warm-up.
-        return step if self.has_held_submission else replace(step, is_warmup=True)
+        if self.has_held_submission:
+            return step
+        values = {each.name: getattr(step, each.name) for each in fields(step)}
+        values["is_warmup"] = True
+        self._warmup = ObservedStep(**values)
+        return self._warmup
 
     @property
     def has_held_submission(self) -> bool:
@@ -141,7 +160,7 @@ class StepTrials:
 
     def observe_state_reads(self) -> None:
         """Call this when `submit_gradients` returns without an update."""
-        if self.has_held_submission and not self._is_framework:
+        if self._trial and not self._is_framework:
             self._state_reads = StateReadHook(self._model)
 
     def record_state_read(self) -> None:
@@ -158,8 +177,10 @@ class StepTrials:
     def take_held_submission(self) -> StepSubmission | None:
         """The program has left its loop after the step, whose trial then remains untested."""
         trial = self._trial
-        if trial is None or trial.submission is None or self._state_reads is None:
+        if trial is None or self._state_reads is None:
             return None
+        if trial.submission is None:
+            return self._take_substitute(trial)
         paths = self._untested_paths or trial.reset_paths
         has_read, has_missed = self._votes.combine_flags(
             self._end_state_reads(), self.guard.has_missed_changes(self._untested_paths)
@@ -180,6 +201,19 @@ class StepTrials:
         # A trial that has differed from the step must decide first.
         is_pending = self._refusal or trial.earlier_results
         return None if is_pending else self._add_record(trial.submission)
+
+    def _take_substitute(self, trial: _Trial) -> StepSubmission | None:
+        """A program that has read the previous step's state may have saved it as its result."""
+        if not self._end_state_reads() and trial.substitute:
+            return self._add_record(trial.substitute)
+        logger.warning(
+            "step %s is not saved: the program has left its loop in a warm-up of that step, which "
+            "tests %s; leave only if `not step.is_warmup`, or name the attribute in "
+            "derived_attributes= if no gradient depends on it",
+            self._step and self._step.index,
+            describe_paths(trial.reset_paths) or "an attribute",
+        )
+        return None
 
     def check_loop_exit(self) -> None:
         """Raise the refusal of a `break`, which the iterator's finalizer cannot raise."""
@@ -261,6 +295,13 @@ class StepTrials:
         submission.contribution[ATTRIBUTES_KEY] = self._packed[1]
         return submission
 
+    def _can_substitute_trial(self) -> bool:
+        """Return whether the trial has computed the step as a restarted process would."""
+        if self._is_discarded or self._part_index or not self._allows_substitutes:
+            return False  # With `accumulate`, the core lacks the trial's batches.
+        is_warmup_read = self._warmup is None or self._warmup.is_warmup_read
+        return not is_warmup_read and self.guard.has_only_tried_reads()
+
     def _finish_trial(self, trial: _Trial) -> StepSubmission | None:
         assert trial.has_begun or self._core._is_step_discarded
         trial.is_finished = True
@@ -283,6 +324,9 @@ class StepTrials:
         """Return None if the step needs another computation before its submission."""
         if (trial := self._trial) and self.is_in_trial:
             self._record_results(contribution, weight)
+            if trial.submission is None and self._can_substitute_trial():
+                submission = prepare_submission(contribution)._replace(weight=weight)
+                trial.substitute = _copy_submission(submission)
             return self._finish_trial(trial)
         is_contributed = not self._is_discarded and (weight is None or validate_weight(weight) > 0)
         # A periodic log of a tested statistic does not delay the update of each such step.
@@ -302,10 +346,7 @@ class StepTrials:
         submission = prepare_submission(contribution)
         if not is_due:
             return self._add_record(submission)
-        # The trial's backward pass may reuse the memory of the gradients.
-        arrays = {key: copy_gradient(value) for key, value in submission.contribution.items()}
-        metrics = None if submission.metrics is None else dict(submission.metrics)
-        held = StepSubmission(arrays, metrics, submission.weight)
+        held = _copy_submission(submission)
         self._trial, self.repeated_step = _Trial(self.guard.list_reset_paths(), held), self._step
         return None
 
