@@ -4,7 +4,7 @@ import dataclasses
 
 import pytest
 from pool.test_assignments import ScriptedPool, create_record, start_training
-from pool.test_known_positions import remove_group_from_view
+from pool.test_positions import remove_group_from_view
 
 from epochfence.pool.absences import (
     ABSENCE_SECONDS,

@@ -33,6 +33,9 @@ class ScriptedPool:
         self.pool, self.view, self.now = PoolMachine(), view, 0.0
         self.shape, self.is_training = PoolShape(group_size, 1), is_training
         self.reports, self._names, self.answers = {}, [], []
+        self.has_fixed_launcher_ids = False
+        self.blocked_names = set()
+        """These machines answer, but apply no assignment."""
 
     def connect_machine(self, record, **fields):
         name = record.machine_id
@@ -69,11 +72,15 @@ class ScriptedPool:
             for output in self.pool.take_outputs():
                 name = self._names[output.connection] if isinstance(output, Reply) else None
                 if name in self.reports and isinstance(output.message, AssignMachine):
-                    record = apply_assignment(self.reports[name].record, output.message)
-                    is_running = self.is_training and record.position is not None
-                    self.update_report(
-                        name, record=record, launcher_id="round" * is_running or None
-                    )
+                    self._answer_assignment(name, output.message)
+
+    def _answer_assignment(self, name, assignment):
+        record, launcher_id = self.reports[name].record, self.reports[name].launcher_id
+        if name not in self.blocked_names:
+            record = apply_assignment(record, assignment)
+        if not self.has_fixed_launcher_ids:
+            launcher_id = "round" if self.is_training and record.position is not None else None
+        self.update_report(name, record=record, launcher_id=launcher_id)
 
 
 def start_training(group_count=4, spare_count=1, group_size=1, min_replicas=2, **fields):

@@ -9,7 +9,6 @@ from epochfence.quorum.settings import QuorumSettings
 from epochfence.testing.simulator.pool.job import PoolJob
 from epochfence.testing.simulator.pool.runner import (
     cut_power,
-    simulate_pool_seed,
     start_everything,
     wait_for_groups,
     wait_until,
@@ -61,9 +60,3 @@ def test_stopped_pool_waits_only_once_before_it_resumes_from_its_upload(kept_dis
     started_at = world.now
     wait_until(job, lambda: job.invariants.saved_step > 10, 120, "step")
     assert world.now - started_at < 1.5 * COLD_START_SECONDS
-
-
-@parametrize_trigger("seed", 2, 211, "a new service fills the positions of machines behind a cut")
-def test_takeover_in_a_partition_moves_no_training_machine(seed):
-    failure = simulate_pool_seed(seed).failure
-    check_promise(failure is None, failure)

@@ -5,8 +5,11 @@ import pytest
 from epochfence.pool import absences, positions
 from epochfence.testing.simulator.pool import simulate_pool_seed
 
+REGRESSION_SEEDS = (112, 211)
+"""A standby moved training machines, at the pool's start and after a takeover in a partition."""
 
-@pytest.mark.parametrize("seed", range(8))
+
+@pytest.mark.parametrize("seed", [*range(8), *REGRESSION_SEEDS])
 def test_pool_recovers_without_an_operator(seed):
     assert simulate_pool_seed(seed).failure is None
 

@@ -22,6 +22,8 @@ class Team:
     positions: range
     holders: Mapping[int, Candidate]
     """This has the machine of each position that is not vacant."""
+    previous_domain: str | None = None
+    """This is the failure domain of the last machine that trained at the first position."""
 
     def list_vacancies(self) -> list[int]:
         return [position for position in self.positions if position not in self.holders]
@@ -59,6 +61,9 @@ class SpareIndex:
         queues = (self._queues[False, domain], self._queues[True, domain])
         first = min((self._indexes[next(iter(queue))] for queue in queues if queue), default=0)
         return -sum(map(len, queues)), first, domain
+
+    def count_spares(self, domain: str) -> int:
+        return -self._get_domain_key(domain)[0]
 
     def find_largest_domain(self) -> tuple[str, int]:
         """Return the failure domain with the most spares, and their count."""

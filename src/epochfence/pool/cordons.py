@@ -158,7 +158,7 @@ class Cordons:
         set_cordon(self._table, machine, cordon)
         return True
 
-    def _find_crash_loop(self, machine: Machine, now: float) -> Cordon | None:
+    def _find_crash_loop(self, machine: Machine, view: JobView, now: float) -> Cordon | None:
         """The other ranks of a group may crash with the faulty one, but less often or later."""
 
         def count_crashes(each: Machine) -> int:
@@ -168,10 +168,15 @@ class Cordons:
             return None
         shape, holders = machine.report.shape, self._table.find_holders()
         first = machine.position - machine.position % shape.machines_per_group
-        team = (holders.get(p) for p in range(first, first + shape.machines_per_group))
+        team = [holders.pop(p, None) for p in range(first, first + shape.machines_per_group)]
         if any(count_crashes(each) > count for each in team if each):
             return None
-        reason = f"its members failed {count} times, last since {machine.report.crash_cause}"
+        if not view.is_training:  # Only other groups that wait without crashes clear the program.
+            since = machine.crash_times[-CRASH_COUNT]
+            is_common = any(m.crash_times and m.crash_times[-1] >= since for m in holders.values())
+            if is_common or not view.groups.keys() - shape.get_groups(machine.position):
+                return None
+        reason = f"its members failed {count} times, last since {machine.crash_cause}"
         return Cordon("crashes", reason)
 
     def _find_audit_failure(self, machine: Machine, view: JobView) -> Cordon | None:
@@ -189,7 +194,7 @@ class Cordons:
         return None
 
     def _find_fault(self, machine: Machine, view: JobView, now: float) -> Cordon | None:
-        crash_loop = self._find_crash_loop(machine, now) if view.is_training else None
+        crash_loop = self._find_crash_loop(machine, view, now) if view.is_recovered else None
         return self._find_audit_failure(machine, view) or crash_loop
 
     def review_machines(self, view: JobView, now: float, *, is_job_short: bool) -> None:

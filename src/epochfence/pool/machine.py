@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from epochfence.pool import positions
 from epochfence.pool.absences import AnswerDelays
 from epochfence.pool.cordons import Cordons
+from epochfence.pool.deadlines import ProgressDeadlines
 from epochfence.pool.machines import Machine
 from epochfence.pool.standbys import assign_standbys
 from epochfence.pool.table import MachineEvent, MachineTable, Reply
@@ -54,6 +55,7 @@ class PoolMachine:
         self._table = MachineTable()
         self._cordons = Cordons(self._table)
         self._trials = StragglerTrials(self._table, self._cordons)
+        self._deadlines = ProgressDeadlines(self._table)
         self._delays = AnswerDelays()
         self._connections: dict[int, Machine] = {}
         self._arrivals: dict[str, Machine] = {}
@@ -141,7 +143,7 @@ class PoolMachine:
         self._delays.record_answer(machine, now - machine.unanswered_since, now)
         machine.heard_at, machine.unanswered_since = now, math.inf
         if report.process_id == previous.process_id and report.crash_count > previous.crash_count:
-            machine.crash_times.append(now)
+            machine.record_crash(report.crash_cause, now)
         if report.launcher_id != previous.launcher_id:
             machine.is_provisional = True
         if report.record.position is None and previous.record.position == machine.position:
@@ -261,6 +263,7 @@ class PoolMachine:
                 machine.cordon,
                 machine.runs_standby,
                 view.retention,
+                aborts_step=machine.position is None and machine.expired_at is not None,
             )
             previous, sent_at = machine.sent
             is_changed = previous is None or _get_orders(previous) != _get_orders(assignment)
@@ -300,12 +303,15 @@ class PoolMachine:
             )
             self._trials.review_stragglers(view, now)
             positions.restore_recorded_positions(table, view, may_fill=is_open)
-            if is_open and not self._is_partition_ending(now):
+            if may_fill := is_open and not self._is_partition_ending(now):
+                positions.revoke_surplus_positions(table, view)
                 may_mix_domains = now - self._arrived_at > DOMAIN_WAIT_SECONDS
                 positions.fill_vacancies(
                     table, view, may_mix_domains=may_mix_domains, may_move=self._may_move(view, now)
                 )
                 assign_standbys(table, view)
+            elapsed_seconds = min(now - self._reviewed_at, PAUSE_SECONDS + self._interval)
+            self._deadlines.review_positions(view, now, elapsed_seconds, may_replace=may_fill)
         self._send_assignments(view, fence, now)
         self._cordons.answer_commands(view)
         self._reviewed_at = now

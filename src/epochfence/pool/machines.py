@@ -33,6 +33,13 @@ class Machine:
         self.has_trained_members = False
         """Its members were in an epoch when last seen, and its launcher has reported no others."""
         self.detail = ""
+        self.expired_at: float | None = None
+        """When it missed the deadline of a position, unless it has trained since."""
+        self.expiry_reason = ""
+        self.leaving_seconds = 0.0
+        """For how long it has kept a revoked position without training."""
+        self._hung_launcher_id: str | None = None
+        self.crash_cause = report.crash_cause
         self.heard_at = self.arrived_at = now
         self.unanswered_since = math.inf
         self.group_seen_at = -math.inf
@@ -62,11 +69,24 @@ class Machine:
 
     def set_report(self, report: MachineReport) -> None:
         self.has_trained_members &= report.launcher_id == self.report.launcher_id
+        if report.process_id != self.report.process_id:
+            self.expired_at, self.expiry_reason = None, ""
         self.report = report
         self._has_run_members |= report.launcher_id is not None
 
     def record_group(self, group: GroupView, now: float) -> None:
         self.group_seen_at, self.has_trained_members = now, group.is_member
+        shape, position = self.report.shape, self.report.record.position
+        # Only a launcher of whole groups counts their hangs by itself.
+        is_shared = position is not None and shape.machines_per_group > 1
+        ranks = shape.get_ranks(position or 0) if is_shared else range(0)
+        if group.hung_rank in ranks and group.launcher_id != self._hung_launcher_id:
+            self._hung_launcher_id = group.launcher_id
+            self.record_crash(f"rank {group.hung_rank} hung", now)
+
+    def record_crash(self, cause: str, now: float) -> None:
+        self.crash_times.append(now)
+        self.crash_cause = cause
 
     def get_recorded_epoch(self, position: int | None) -> EpochKey:
         return self.report.record.get_recorded_epoch(position)
@@ -106,6 +126,6 @@ class Machine:
             position,
             "" if position is None else report.shape.describe_position(position),
             self.cordon.kind if self.cordon else None,
-            self.cordon.reason if self.cordon else self.detail,
+            self.cordon.reason if self.cordon else self.detail or self.expiry_reason,
             self.runs_standby,
         )

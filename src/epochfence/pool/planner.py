@@ -56,6 +56,9 @@ class _Planner:
         """Return the team's failure domain, or None if it must wait for more spares."""
         if team.holders:
             return Counter(m.failure_domain for m in team.holders.values()).most_common(1)[0][0]
+        previous = team.previous_domain
+        if previous is not None and self._spares.count_spares(previous) >= len(team.positions):
+            return previous
         domain, count = self._spares.find_largest_domain()
         return None if count < len(team.positions) and not self._limits.may_mix_domains else domain
 

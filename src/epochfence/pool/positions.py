@@ -1,10 +1,12 @@
 """Decides which machine has each position: after an arrival, and when one is vacant."""
 
+import math
 from collections import Counter
 from collections.abc import Container, Iterable
 from dataclasses import replace
 
 from epochfence.pool.candidates import Candidate, Team, has_newest_disk
+from epochfence.pool.deadlines import ASSIGNMENT_SECONDS
 from epochfence.pool.machines import Machine
 from epochfence.pool.planner import Limits, plan_assignments
 from epochfence.pool.table import MachineTable
@@ -37,15 +39,38 @@ def _release_position(table: MachineTable, machine: Machine, successor: str) -> 
     table.set_position(machine, None)
 
 
+def _needs_recorded_disks(table: MachineTable, view: JobView) -> bool:
+    """Return whether the job may be unable to continue with its present replacements."""
+    if view.is_training or (shape := table.get_shape()) is None:
+        return False
+    if not view.is_recovered or view.has_disputed_step or view.awaits_disks:
+        return True
+    holders, newest, lost_count = table.find_holders(), table.find_newest_epochs(), 0
+    for group in range(view.group_count):
+        holder = holders.get(first := shape.find_position(group, 0))
+        lost_count += not (holder and has_newest_disk(_describe_machine(holder), first, newest))
+    return lost_count >= view.min_replicas or 2 * lost_count >= view.group_count
+
+
 def admit_arrivals(table: MachineTable, view: JobView, arrivals: Iterable[Machine]) -> None:
     """Give each machine the position in its record, unless another has a better claim to it."""
 
-    def get_claim(machine: Machine, position: int) -> tuple[bool, EpochKey]:
-        is_training = machine.report.record.position == position and machine.is_training(view)
-        # In a running job, a healing replacement keeps the position of a machine that returns.
-        return is_training, NO_EPOCH if view.is_training else machine.get_recorded_epoch(position)
+    def get_claim(machine: Machine, position: int) -> tuple[bool, bool, bool, EpochKey]:
+        report, epoch = machine.report, machine.get_recorded_epoch(position)
+        is_running = report.record.position == position and report.launcher_id is not None
+        is_silent = not view.silent_members.isdisjoint(report.shape.get_groups(position))
+        return (
+            is_running and machine.is_training(view),
+            is_running
+            and is_silent
+            and has_newest_disk(_describe_machine(machine), position, newest),
+            # A starting or healing replacement keeps the position of a machine that returns.
+            not needs_disks and machine is holders.get(position) and is_running,
+            NO_EPOCH if view.is_training else epoch,
+        )
 
-    holders = table.find_holders()
+    holders, newest = table.find_holders(), table.find_newest_epochs()
+    needs_disks = _needs_recorded_disks(table, view)
     for machine in arrivals:
         record = machine.report.record
         machine.is_absent, machine.detail = False, ""
@@ -80,12 +105,17 @@ def restore_recorded_positions(table: MachineTable, view: JobView, *, may_fill: 
     if view.is_training:
         return
     holders, newest = table.find_holders(), table.find_newest_epochs()
+    needs_disks = _needs_recorded_disks(table, view)
     for machine in [each for each in table.machines.values() if each.is_spare]:
+        if machine.expired_at is not None:
+            continue  # It would displace its replacement.
         candidate, shape = _describe_machine(machine), machine.report.shape
         for position in sorted(candidate.recorded_epochs, key=machine.get_recorded_epoch)[::-1]:
             holder, group = holders.get(position), shape.get_groups(position).start
             has_better_holder = holder and (
-                holder.is_training(view) or holder.get_recorded_epoch(position) >= newest[position]
+                holder.is_training(view)
+                or holder.get_recorded_epoch(position) >= newest[position]
+                or not needs_disks
             )
             is_taken = has_better_holder or (not holder and (group in view.groups or not may_fill))
             is_needed = group < view.group_count and group not in view.closed_groups
@@ -98,11 +128,37 @@ def restore_recorded_positions(table: MachineTable, view: JobView, *, may_fill: 
                 break
 
 
-def _list_teams(shape: PoolShape, view: JobView, holders: dict[int, Candidate]) -> list[Team]:
-    size = shape.machines_per_group
+def revoke_surplus_positions(table: MachineTable, view: JobView) -> None:
+    """A removed group that lacks a machine cannot start, so the service cannot release it."""
+    if (shape := table.get_shape()) is None or not view.is_recovered or view.is_resizing:
+        return
+    holders, size = table.find_holders(), shape.machines_per_group
+    position_count = shape.count_positions(view.group_count)
+    for position, machine in holders.items():
+        if position >= position_count and not machine.find_group(view):
+            first = position - position % size
+            if not all(each in holders for each in range(first, first + size)):
+                table.add_event(machine, "is a spare, since a resize has removed its group")
+                table.set_position(machine, None)
+
+
+def _list_teams(table: MachineTable, view: JobView, shape: PoolShape) -> list[Team]:
+    size, hosts = shape.machines_per_group, _find_shared_hosts(table)
+    holders = {p: _describe_machine(m, hosts) for p, m in table.find_holders().items()}
+    newest = table.find_newest_epochs()
+    domains = {
+        position: _describe_machine(machine, hosts).failure_domain
+        for machine in table.machines.values()
+        for position, epoch in machine.report.record.recorded_epochs.items()
+        if epoch == newest[position]
+    }
     starts = range(0, shape.count_positions(view.group_count), size)
     return [
-        Team(positions, {p: holders[p] for p in positions if p in holders})
+        Team(
+            positions,
+            {p: holders[p] for p in positions if p in holders},
+            domains.get(positions.start),
+        )
         for positions in (range(start, start + size) for start in starts)
     ]
 
@@ -139,6 +195,25 @@ def _create_limits(
 def fill_vacancies(
     table: MachineTable, view: JobView, *, may_mix_domains: bool, may_move: bool
 ) -> None:
+    """Spares that have missed a deadline come last, and the latest of them after all others."""
+    times = sorted(m.expired_at for m in table.iter_present() if m.expired_at is not None)
+    for limit in (*sorted({*times[:1], *times[-1:]}), math.inf):
+        spares = [
+            machine
+            for machine in table.machines.values()
+            if machine.is_spare and (machine.expired_at is None or machine.expired_at < limit)
+        ]
+        _assign_machines(table, view, spares, may_mix_domains=may_mix_domains, may_move=may_move)
+
+
+def _assign_machines(
+    table: MachineTable,
+    view: JobView,
+    spare_machines: list[Machine],
+    *,
+    may_mix_domains: bool,
+    may_move: bool,
+) -> None:
     if (shape := table.get_shape()) is None:
         return
     holders = table.find_holders()
@@ -147,18 +222,19 @@ def fill_vacancies(
     ):
         return
     # A machine that is leaving a position still drains its members.
-    pending = {m.report.record.position for m in table.iter_present() if not m.is_settled}
+    leaving = (m for m in table.iter_present() if m.leaving_seconds < ASSIGNMENT_SECONDS)
+    pending = {machine.report.record.position for machine in leaving if not machine.is_settled}
     pending.update(position for position, machine in holders.items() if not machine.is_settled)
-    hosts = _find_shared_hosts(table)
-    teams = _list_teams(shape, view, {p: _describe_machine(m, hosts) for p, m in holders.items()})
+    hosts, teams = _find_shared_hosts(table), _list_teams(table, view, shape)
 
     def is_open(team: Team) -> bool:
         groups = shape.get_groups(team.positions.start)
         is_taken = any(group in view.groups or group in view.closed_groups for group in groups)
+        is_taken |= view.is_training and not view.silent_members.isdisjoint(groups)
         return bool(team.list_vacancies()) and not is_taken and pending.isdisjoint(team.positions)
 
     open_teams = list(filter(is_open, teams))
-    spares = [_describe_machine(m, hosts) for m in table.machines.values() if m.is_spare]
+    spares = [_describe_machine(m, hosts) for m in spare_machines]
     may_mix_domains |= len(spares) >= sum(len(team.list_vacancies()) for team in open_teams)
     limits = _create_limits(table, view, shape, teams)
     limits = replace(limits, may_mix_domains=may_mix_domains, may_move=may_move)

@@ -35,7 +35,7 @@ def assign_standbys(table: MachineTable, view: JobView) -> None:
     worst = max(removable, key=lambda m: (bool(m.cordon), get_domain_count(m)), default=None)
     if count < expected_count and best:
         best.runs_standby = True
-    elif worst and view.is_training:
+    elif worst and view.is_training and view.has_proposing_log:  # Else a standby has that log.
         is_crowded = best is not None and get_domain_count(best) < get_domain_count(worst) - 1
         if count > expected_count or (best and worst.cordon) or is_crowded:
             worst.runs_standby = False

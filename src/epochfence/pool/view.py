@@ -18,6 +18,12 @@ class GroupView:
     """The detector of stragglers has this many samples of its current processes."""
     audit_failure: tuple[tuple[int, ...], str] | None = None
     """The ranks whose gradients were wrong, and a description."""
+    hung_rank: int | None = None
+    """The service has found the group hung, and only this rank is busy."""
+    has_failed_links: bool = False
+    """It cannot reach some groups, and is likelier than they are to be the cause."""
+    is_heal_idle: bool = False
+    """Its heal receives no data, although a responsive group has the state."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,6 +50,14 @@ class JobView:
     """A leader was in an epoch before it reported, so not all machines have restarted."""
     group_size: int = 0
     """It is 0 until the job has a record."""
+    has_proposing_log: bool = True
+    """This service's log has proposed the current epoch, so a recovery needs no other log."""
+    is_resizing: bool = False
+    """The current epoch has another size than the last one that has saved a step."""
+    awaits_disks: bool = False
+    """The recovered job stalls for a vote or for stripes that no connected group has."""
+    silent_members: frozenset[int] = frozenset()
+    """These members have not reached a new term yet, and may train under the old one."""
 
     @property
     def is_training(self) -> bool:

@@ -14,6 +14,7 @@ EpochKey = tuple[int, int]
 NO_EPOCH: EpochKey = (0, 0)
 
 CordonKind = Literal["operator", "health_check", "crashes", "straggler", "audit"]
+ProgramPhase = Literal["starting", "open", "closed"]
 MachineState = Literal["training", "starting", "waiting", "leaving", "spare", "cordoned", "absent"]
 
 
@@ -95,6 +96,10 @@ class MachineReport(Message, frozen=True):
     standby_address: Address | None = None
     is_resuming: bool = False
     """This launcher has started on a stored job, less than the time of a cold start ago."""
+    program_phase: ProgramPhase = "starting"
+    """It is `closed` if a program has closed its Replica, and `open` if all have an open one."""
+    start_seconds: float | None = None
+    """This is the longest time from a start of its programs until their group had connected."""
 
 
 class AssignMachine(Message, frozen=True):
@@ -112,6 +117,8 @@ class AssignMachine(Message, frozen=True):
     """These checkpoint steps and this log floor also apply to the directories that it has left."""
     hosts: tuple[str, ...] = ()
     """A machine with a standby gets the pool's hosts, to which it sends invitations."""
+    aborts_step: bool = False
+    """The machine has missed its position's deadline, so a step boundary may never come."""
 
 
 class CordonMachine(Message, frozen=True):

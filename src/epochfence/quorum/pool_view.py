@@ -2,8 +2,16 @@
 
 from epochfence.pool.view import GroupView, JobView
 from epochfence.protocol.records import Address
+from epochfence.quorum.epochs.quorums import get_predecessors
+from epochfence.quorum.failures.links import HEAL_TIMEOUT_SECONDS, find_unreachable_groups
+from epochfence.quorum.replication.checkpoints import get_head_holders
 from epochfence.quorum.state import Group, JobState
+from epochfence.quorum.state.group import Role
+from epochfence.quorum.status import find_stall
 from epochfence.quorum.steps.audit import find_audit_failure
+
+NEW_TERM_SECONDS = 10.0
+"""A new term has removed its silent members by then, unless the job needs them."""
 
 
 def _has_closed(state: JobState, group: Group) -> bool:
@@ -25,8 +33,18 @@ def _find_retention(state: JobState) -> tuple[tuple[int, ...], int] | None:
     return retention.checkpoint_steps, retention.log_floor
 
 
+def _is_heal_advancing(state: JobState, group: Group) -> bool:
+    """A copy may saturate the group's link, so that its probes fail."""
+    progress = group.session.heartbeat.heal_progress
+    is_receiving = group.heal.transfer and group.heal.idle_since is None
+    is_recent = state.now - group.heal.marker_changed_at < HEAL_TIMEOUT_SECONDS
+    return bool(is_receiving and is_recent and progress and progress.verified_bytes)
+
+
 def create_job_view(state: JobState, standby_address: Address | None) -> JobView:
     job = state.job or (state.epoch.job if state.epoch else None)
+    epoch, unreachable = state.epoch, find_unreachable_groups(state)
+    has_source = state.is_recovered and bool(get_head_holders(state))
     groups = {
         group.id: GroupView(
             group.session.hello.launcher_id,
@@ -35,6 +53,9 @@ def create_job_view(state: JobState, standby_address: Address | None) -> JobView
             (failure.ranks, failure.reason)
             if (failure := find_audit_failure(state, group))
             else None,
+            group.session.heartbeat.busy_rank if group.role is Role.HUNG else None,
+            group.id in unreachable and not _is_heal_advancing(state, group),
+            has_source and group.heal.transfer is not None and group.heal.idle_since is not None,
         )
         for group in state.groups
         if group.session.hello and state.is_responsive(group)
@@ -42,6 +63,10 @@ def create_job_view(state: JobState, standby_address: Address | None) -> JobView
     claims = state.adopted.claims if state.adopted else ()
     closed = (group.id for group in state.groups if _has_closed(state, group))
     has_steps = job is not None and state.history.logged_commit is not None
+    member_count = sum(group.is_member for group in groups.values())
+    is_short = state.is_recovered and member_count < state.settings.min_replicas
+    stall = find_stall(state) if is_short else None
+    is_new_term = state.is_recovered and state.now - state.recovery.completed_at < NEW_TERM_SECONDS
     return JobView(
         state.group_limit,
         state.settings.min_replicas,
@@ -56,7 +81,7 @@ def create_job_view(state: JobState, standby_address: Address | None) -> JobView
         frozenset(closed),
         _find_retention(state),
         standby_address,
-        sum(group.is_member for group in groups.values()),
+        member_count,
         tuple(
             each
             for each in state.stragglers.stragglers
@@ -64,4 +89,10 @@ def create_job_view(state: JobState, standby_address: Address | None) -> JobView
         ),
         has_continuing_members=any(r.was_member for r in state.recovery.reports.values()),
         group_size=len(job.layouts) if job else 0,
+        has_proposing_log=bool(epoch and epoch.job.log_id == state.history.term_record.log_id),
+        is_resizing=bool(epoch and get_predecessors(epoch, state.history.logged_commit)),
+        awaits_disks=stall is not None and stall[0] in ("unconfirmed_epoch", "missing_data"),
+        silent_members=frozenset(
+            g.id for g in state.get_members() if is_new_term and g.id not in groups
+        ),
     )

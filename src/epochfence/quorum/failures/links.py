@@ -5,6 +5,7 @@ each other until a step is saved. The result only narrows the next epoch; no pro
 """
 
 import math
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 
 from epochfence.protocol.service_messages import LinksProbed, ProbeLinks
@@ -205,6 +206,22 @@ def handle_probe_result(state: JobState, group: Group, message: LinksProbed) -> 
     if not group.is_member:
         members = {peer for peer in unreachable if state.groups[peer].is_member}
         group.failures.record_unreachable_peers(members)
+
+
+def find_unreachable_groups(state: JobState) -> set[int]:
+    """Return one group of each link that still fails: the one with more failed links."""
+    evidence = state.suspicion.links
+    links = [(g.id, peer) for g in state.groups for peer in g.failures.unreachable_peers]
+    if not (links or evidence.failure_count):
+        return set()
+    candidates = {group.id for group in _list_candidates(state)}
+    excluded = {group for group, peer in links if state.groups[peer].is_member} & candidates
+    if not evidence.failure_count or len(candidates) < state.settings.min_replicas:
+        return excluded  # No probes renew the other evidence.
+    recent = _iter_failed_links(state, state.now - HEAL_TIMEOUT_SECONDS)
+    failed = {frozenset(link) for link in recent if candidates.issuperset(link)}
+    counts = Counter(group for link in failed for group in link)
+    return {max(link, key=lambda group: (counts[group], group)) for link in failed}
 
 
 def is_reduce_advancing(state: JobState, members: list[Group]) -> bool:

@@ -1,0 +1,126 @@
+"""A machine that answers probes loses its position only if it makes no progress."""
+
+import dataclasses
+
+import pytest
+from pool.test_assignments import create_record, start_training
+from pool.test_positions import remove_group_from_view
+
+from epochfence.pool import deadlines
+from epochfence.pool.view import GroupView
+
+STALLED_SECONDS = deadlines.STALLED_START_SECONDS
+
+
+def start_stall(**arguments):
+    """Group 1 of a job at its minimum does not connect."""
+    pool = start_training(min_replicas=4, has_trained=True, **arguments)
+    remove_group_from_view(pool, 1)
+    return pool
+
+
+def find_holder(pool, position):
+    return next(name for name, each in pool.get_positions().items() if each == position)
+
+
+@pytest.mark.parametrize(
+    ("min_replicas", "fields", "timeout"),
+    [
+        (4, {"has_trained": True}, STALLED_SECONDS),
+        (3, {"has_trained": True}, deadlines.START_SECONDS),
+        (4, {}, deadlines.START_SECONDS),
+        (4, {"has_trained": True, "start_seconds": 100.0}, 100.0 * deadlines.START_FACTOR),
+    ],
+)
+def test_spare_replaces_a_machine_that_does_not_start(min_replicas, fields, timeout):
+    pool = start_training(min_replicas=min_replicas, **fields)
+    remove_group_from_view(pool, 1)
+    pool.run_for(timeout - 1)
+    assert find_holder(pool, 1) == "m1"
+    pool.run_for(3)
+    assert find_holder(pool, 1) == "s0"
+    status = pool.get_status("m1")
+    assert status.state == "spare" and "its group has not connected for" in status.detail
+    pool.run_for(timeout - 5)  # Its disk is the position's newest, but it does not return.
+    assert find_holder(pool, 1) == "s0"
+
+
+def test_timeout_doubles_with_each_replacement():
+    pool = start_stall()
+    pool.run_for(3 * STALLED_SECONDS - 1)
+    assert find_holder(pool, 1) == "s0"
+    pool.run_for(4)
+    assert find_holder(pool, 1) == "m1"
+
+
+@pytest.mark.parametrize("cause", ["copy", "evaluation", "closed run", "new job", "common fault"])
+def test_slow_machine_keeps_its_position(cause):
+    pool = start_stall()
+    fields = {
+        "copy": {"groups": {**pool.view.groups, 1: GroupView("round", False)}},
+        "evaluation": {},
+        "closed run": {"closed_groups": frozenset([1])},
+        "new job": {"job_id": None},
+        "common fault": {"groups": {0: pool.view.groups[0]}, "member_count": 1},
+    }[cause]
+    pool.view = dataclasses.replace(pool.view, **fields)
+    pool.update_report("m1", program_phase="closed" if cause == "evaluation" else "open")
+    pool.run_for(2 * deadlines.START_SECONDS)
+    assert pool.get_positions()["s0"] is None
+
+
+def test_pause_of_the_service_counts_toward_no_deadline():
+    pool = start_stall()
+    pool.run_for(1)
+    pool.now += 2 * deadlines.START_SECONDS
+    pool.run_for(10)
+    assert find_holder(pool, 1) == "m1"
+
+
+def test_status_names_the_machine_until_a_spare_arrives():
+    pool = start_stall(spare_count=0)
+    pool.run_for(STALLED_SECONDS + 5)
+    assert "not replaced, since the pool has no spare" in pool.get_status("m1").detail
+    pool.connect_machine(create_record("spare"))
+    pool.run_for(2)
+    assert find_holder(pool, 1) == "spare"
+
+
+def test_machine_whose_program_has_opened_no_replica_is_replaced_first():
+    pool = start_stall(group_size=2)
+    pool.update_report("m3", program_phase="open")
+    pool.run_for(STALLED_SECONDS + 2)
+    assert (find_holder(pool, 2), find_holder(pool, 3)) == ("s0", "m3")
+
+
+def test_one_spare_suffices_to_replace_each_machine_of_a_group_in_turn():
+    pool = start_stall(group_size=2)
+    pool.run_for(STALLED_SECONDS + 2)
+    assert (find_holder(pool, 2), find_holder(pool, 3)) == ("m2", "s0")
+    pool.run_for(STALLED_SECONDS + 2)
+    assert (find_holder(pool, 2), find_holder(pool, 3)) == ("m3", "s0")
+
+
+def test_spare_that_cannot_sync_its_position_is_replaced():
+    pool = start_training(spare_count=2, has_trained=True)
+    pool.blocked_names.add("s0")
+    del pool.reports["m1"]
+    pool.run_for(deadlines.ASSIGNMENT_SECONDS)
+    assert pool.get_status("s0").position == 1
+    pool.run_for(10)
+    assert find_holder(pool, 1) == "s1"
+
+
+@pytest.mark.parametrize("is_blocked", [False, True])
+def test_member_with_failed_links_is_replaced(is_blocked):
+    """A machine that never leaves its revoked position does not keep the spare waiting."""
+    pool = start_stall()
+    groups = {**pool.view.groups, 1: GroupView("round", True, has_failed_links=True)}
+    pool.view = dataclasses.replace(pool.view, groups=groups, member_count=4)
+    pool.has_fixed_launcher_ids = True
+    pool.blocked_names |= {"m1"} if is_blocked else set()
+    pool.run_for(deadlines.LINK_SECONDS + 1)
+    assert pool.get_status("m1").position is None
+    remove_group_from_view(pool, 1)
+    pool.run_for(1 + deadlines.ASSIGNMENT_SECONDS * is_blocked)
+    assert pool.get_positions()["s0"] == 1
