@@ -52,10 +52,20 @@ def test_single_write_of_every_loop_is_an_error(workspace):
 
 @pytest.mark.parametrize(
     ("group_count", "write"),
-    [(3, "alias += 100"), (3, "state['counter'] += 2"), (1, "state['counter'] += 2")],
+    [(1, "alias += 100"), (3, "state['counter'] += 2"), (1, "state['counter'] += 2")],
     ids=["earlier view", "one bit in one group of three", "one bit in the only group"],
 )
 def test_single_write_of_one_loop_is_refused(workspace, group_count, write):
     run = start_run(workspace, group_count, after=f"if step.batch_index == 9: {write}")
     assert run.wait_for_exit() == 8
     assert "was modified outside the update" in run.stderr
+
+
+@pytest.mark.parametrize("write", ["alias += 100", "alias += 100 + os.getpid()"])
+@pytest.mark.parametrize("location", ["before", "after"])
+def test_single_write_of_two_loops_ends_the_launcher(workspace, location, write):
+    condition = "step.index == 9 and replica.settings.group < 2"
+    run = start_run(workspace, 3, **{location: f"if {condition}: {write}"})
+    assert run.wait_for_exit() == 8
+    assert "'counter'" in run.stderr and "was modified outside the update" in run.stderr
+    assert not list(workspace.directory.glob("exports/final-*"))

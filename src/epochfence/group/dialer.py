@@ -13,11 +13,13 @@ from contextlib import suppress
 from pathlib import Path
 
 from epochfence.errors import (
+    UNSAVED_CHANGE_PREFIX,
     ConfigurationError,
     ForeignJobError,
     ProgramRefusedError,
     RefusedError,
     WrongPortError,
+    create_unsaved_change_error,
 )
 from epochfence.protocol.records import Address, Term
 from epochfence.protocol.service_messages import FromService, Hello, Refusal
@@ -233,7 +235,10 @@ class RefusalPolicy:
                 self._first_refused_at = now
             self._last_refused_at = now
             is_fatal = now - self._first_refused_at > DUPLICATE_TIMEOUT_SECONDS
-        if is_fatal:
+        if is_fatal and refusal.reason.startswith(UNSAVED_CHANGE_PREFIX):
+            description = refusal.reason.removeprefix(UNSAVED_CHANGE_PREFIX)
+            self._fail(create_unsaved_change_error(description))
+        elif is_fatal:
             error_type = ProgramRefusedError if refusal.is_fatal else RefusedError
             self._fail(error_type(refusal.reason))
 

@@ -304,6 +304,10 @@ class StateModified(Message, frozen=True):
     """Of the changed chunks."""
     error: str
     """What to tell the user if the program is at fault."""
+    step: int
+    """The changed state is that of this step."""
+    is_bit_flip: bool
+    """Only a few isolated bits have changed. A leader repeats other reports in each session."""
 
 
 class StorageFailed(Message, frozen=True):

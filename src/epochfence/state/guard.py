@@ -6,7 +6,12 @@ from contextlib import contextmanager
 
 import numpy as np
 
-from epochfence.errors import MEMORY_FAULT_PREFIX, ConfigurationError, create_unsaved_change_error
+from epochfence.errors import (
+    MEMORY_FAULT_PREFIX,
+    UNSAVED_CHANGE_PREFIX,
+    ConfigurationError,
+    create_unsaved_change_error,
+)
 from epochfence.protocol.service_messages import StateModified
 from epochfence.state.bindings import Bindings
 from epochfence.state.manifest import compute_digest
@@ -16,11 +21,9 @@ from epochfence.state.shard import Shard
 logger = logging.getLogger(__name__)
 MAX_LISTED_TENSORS = 8
 MAX_FLIPPED_BIT_COUNT = 4
-"""A change of more bits in one step is the program's write."""
+"""A change of more bits is the program's write, unless only one of several groups has it."""
 MIN_FLIP_DISTANCE_BITS = 128
 """Closer bits belong to one element or to adjacent ones, which independent faults rarely hit."""
-MAX_BURST_BYTE_COUNT = 8
-"""One failed memory chip changes this many bytes of a cache line."""
 
 
 def _format_names(names: Sequence[str]) -> str:
@@ -51,13 +54,25 @@ def is_bit_flip(difference: Array) -> bool:
     return not has_adjacent_bits
 
 
-def create_modification_error(difference: Array, suspects: Sequence[str]) -> ConfigurationError:
-    """`difference` is the XOR of a change of `suspects` that is no bit flip, as bytes."""
-    if 0 < np.count_nonzero(difference) <= MAX_BURST_BYTE_COUNT:
-        error = ConfigurationError(MEMORY_FAULT_PREFIX + describe_modification(suspects))
-        error.is_unsaved_change = True
-        return error
-    return create_unsaved_change_error(describe_modification(suspects))
+class ModificationReporter:
+    """Turns a changed state into a report for the service, or into an error if it recurs."""
+
+    def __init__(self) -> None:
+        self._has_reported_write = False
+
+    def create_report(
+        self, step: int, digest: str, suspects: Sequence[str], *, is_flip: bool, is_new: bool
+    ) -> StateModified:
+        """`is_new` is false if the previous verification may have found the same change."""
+        description = describe_modification(suspects)
+        if is_flip:
+            return StateModified(digest, description, step, is_bit_flip=True)
+        if self._has_reported_write and is_new:
+            error = ConfigurationError(MEMORY_FAULT_PREFIX + description)
+            error.is_unsaved_change = True
+            raise error
+        self._has_reported_write = True
+        return StateModified(digest, UNSAVED_CHANGE_PREFIX + description, step, is_bit_flip=False)
 
 
 def create_read_only_error(cause: BaseException) -> ConfigurationError:
@@ -106,6 +121,7 @@ class StateGuard:
         # A view becomes writable only after its base.
         self._locked = sorted(locked, key=lambda array: array.base is not None)
         self.has_last_verification_failed = False
+        self._reporter = ModificationReporter()
         self._tensor_digests: dict[str, str] | None = None
         """Of the state before the current computation, if the last one changed it."""
         self._parities: dict[str, Array] = {}
@@ -154,41 +170,48 @@ class StateGuard:
             if not self._shard.find_changed_tensors(digests):
                 self.record_parity(checksum, parity)
 
-    def _refuse_write(self, suspects: Sequence[str]) -> None:
-        """Raise unless the change of `suspects` consists of a few isolated bits."""
+    def _find_written_tensors(self, suspects: list[str]) -> list[str]:
+        """Narrow `suspects` down, or return none if only a few isolated bits have changed."""
         parity = self._parities.get(self._shard.position[1])
         if parity is None:
-            return
+            return []
         difference = (self._shard.hash_with_parity()[1] ^ parity).view(np.uint8)
         # The state has changed, so an equal parity means that several changes cancel each other.
-        if not is_bit_flip(difference):
-            names = sorted(self._shard.find_parity_tensors(difference).intersection(suspects))
-            raise create_modification_error(difference, names or suspects)
+        if is_bit_flip(difference):
+            return []
+        names = self._shard.find_parity_tensors(difference).intersection(suspects)
+        return sorted(names) or suspects
 
     def verify_state(self) -> tuple[bool, StateModified | None]:
         """Return whether the state that the computation read equals the shard's position.
 
-        Raises ConfigurationError if the change is no flipped bit, or the second in a row. A
-        flipped bit does not recur once the state has been restored.
+        Raises ConfigurationError for the second change in a row, and for this process's second
+        change that is no flipped bit. A memory fault rarely recurs once the state is restored.
         """
-        if not self._shard.position[1]:
+        step, checksum = self._shard.position
+        if not checksum:
             return False, None
         expected, self._tensor_digests = self._tensor_digests, None
         suspects = self._shard.find_suspect_tensors()
+        is_new = not self.has_last_verification_failed
         self.has_last_verification_failed = bool(suspects)
-        if suspects and expected:
+        if not suspects:
+            return True, None
+        if expected:
             digests = self._shard.compute_tensor_digests()
             if names := [name for name in suspects if digests[name] != expected[name]]:
                 raise _create_error(names, "was modified")
-        if suspects:
-            self._refuse_write(suspects)
-            logger.warning(
-                "the state of step %d changed outside the update, in %s%s; the change and the "
-                "gradient are discarded",
-                self._shard.position[0],
-                "one of " if len(suspects) > 1 else "",
-                _format_names(suspects),
-            )
-            digest = compute_digest(self._shard.hash_exposed_chunks().values()).hex()
-            return False, StateModified(digest, describe_modification(suspects))
-        return True, None
+        written = self._find_written_tensors(suspects)
+        suspects = written or suspects
+        digest = compute_digest(self._shard.hash_exposed_chunks().values()).hex()
+        report = self._reporter.create_report(
+            step, digest, suspects, is_flip=not written, is_new=is_new
+        )
+        logger.warning(
+            "the state of step %d changed outside the update, in %s%s; the change and the "
+            "gradient are discarded",
+            step,
+            "one of " if len(suspects) > 1 else "",
+            _format_names(suspects),
+        )
+        return False, report

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Mapping
 
 from epochfence.protocol.records import AuditFailure
 from epochfence.quorum.state.links import LinkEvidence
+from epochfence.quorum.state.modifications import ModificationEvidence
 
 MAX_TIMEOUT_FACTOR = 8.0
 TIMEOUT_DECAY = 0.9
@@ -52,9 +53,7 @@ class Suspicion:
         self.audit_failures: dict[int, AuditFailure] = {}
         self.saved_list_length = 0
         """The most batches of one group in the last step that this term has saved."""
-        self._modifications: dict[int, tuple[str, set[int]]] = {}
-        """By group, its last digest and the contributors that have not reported the same."""
-        self._program_error = ("", set[int]())
+        self.modifications = ModificationEvidence()
         self._computations: deque[float] = deque(maxlen=RECENT_STEP_COUNT)
         self._uneven_computations: deque[float] = deque(maxlen=RECENT_STEP_COUNT)
         """The slowest computation of each recent step, or 0 if that step was even."""
@@ -149,23 +148,6 @@ class Suspicion:
         earlier = earlier[-RECENT_MASS_EXIT_COUNT:]
         self._mass_exits = dict([*earlier, (epoch_number, batch_indexes)])
         return len(batch_indexes & set().union(*(indexes for _, indexes in earlier)))
-
-    def record_modification(self, group: int, digest: str, contributors: Iterable[int]) -> bool:
-        """Return whether all of several contributors have now reported `digest`."""
-        earlier = dict(self._modifications.values()).get(digest)
-        missing = set(contributors) if earlier is None else earlier
-        is_last = earlier == {group}
-        missing.discard(group)
-        self._modifications[group] = (digest, missing)
-        return is_last
-
-    def record_program_error(self, text: str, process_ids: set[int]) -> None:
-        self._program_error = (text, process_ids)
-
-    def take_program_error(self, process_ids: Iterable[int]) -> str | None:
-        """Return the recorded error once, unless all processes of that time have ended."""
-        (text, affected), self._program_error = self._program_error, ("", set())
-        return text if affected and not affected.isdisjoint(process_ids) else None
 
     def record_job_hang(self) -> None:
         self.job_hang_factor *= 2

@@ -1,7 +1,7 @@
 """The commit barrier, and the retry of attempts that cannot commit."""
 
 import statistics
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from epochfence.protocol.adoption import can_epoch_save, can_save_value
 from epochfence.protocol.records import MIN_RESUMABLE_BYTES, CommitRecord, StepValue
@@ -82,8 +82,20 @@ def _find_majority_value(state: JobState) -> StepValue | None:
     return None
 
 
-def _iter_process_ids(groups: list[Group]) -> Iterator[int]:
+def _iter_process_ids(groups: Iterable[Group]) -> Iterator[int]:
     return (group.session.hello.process_id for group in groups if group.session.hello)
+
+
+def _find_program_error(state: JobState) -> str | None:
+    """Only the contributors of the next step verify their states."""
+    evidence = state.suspicion.modifications
+    if not evidence.has_suspected_change:
+        return None
+    # A group may be lost for good. If it returns, it repeats its report.
+    connected = (group for group in state.groups if group.session.connection is not None)
+    evidence.discard_outdated(state.saved_step, _iter_process_ids(connected))
+    contributors = list_contributors(state.schedule, state.saved_step + 1)
+    return evidence.find_error(_iter_process_ids(state.groups[each] for each in contributors))
 
 
 def try_commit(state: JobState) -> None:
@@ -101,8 +113,7 @@ def try_commit(state: JobState) -> None:
         or checkpoints.lacks_base_checkpoint(state)
     ):
         return
-    # Had the repeated computation changed the state again, the members would have named the tensor.
-    if error := state.suspicion.take_program_error(_iter_process_ids(state.get_members())):
+    if error := _find_program_error(state):
         state.send_message(state.groups, Refusal(error, is_fatal=True))
         for member in state.get_members():
             remove_member(state, member, "changed its state outside the update", is_failure=False)
@@ -138,6 +149,7 @@ def _commit_step(state: JobState, value: StepValue) -> None:
     steady = (g.steps.compute_seconds for g in members if not g.steps.is_first_computation)
     busy = (group.session.acknowledged_busy_seconds for group in members)
     contributors = set(list_contributors(state.schedule, value.step))
+    state.suspicion.modifications.saved_contributors = contributors
     seconds = {
         group.id: max(group.steps.compute_seconds, group.session.acknowledged_busy_seconds)
         for group in members
@@ -316,8 +328,19 @@ def retry_failed_attempt(state: JobState) -> None:
 
 
 def handle_modified_state(state: JobState, group: Group, message: StateModified) -> None:
-    """A change that every contributor reports is the program's, and no hardware fault."""
+    """Refuse the program, unless another group can show that the change is a memory fault."""
+    evidence = state.suspicion.modifications
+    evidence.discard_outdated(state.saved_step, _iter_process_ids(state.groups))
     contributors = state.schedule.contributors if state.epoch else ()
-    if state.suspicion.record_modification(group.id, message.digest, contributors):
-        state.add_notice(message.error)
-        state.suspicion.record_program_error(message.error, set(_iter_process_ids(state.groups)))
+    if message.is_bit_flip:
+        if evidence.record_flip(group.id, message.digest, contributors):
+            state.add_notice(message.error)
+            # The refusal waits for the repeated computation, whose change would name the tensor.
+            evidence.record_change(message, set(_iter_process_ids(state.groups)), set())
+    elif message.step >= state.saved_step:
+        peer_ids = evidence.saved_contributors or contributors
+        witness_ids = set(_iter_process_ids(each for each in state.groups if each.id in peer_ids))
+        evidence.record_change(message, set(_iter_process_ids([group])), witness_ids)
+        if error := evidence.find_error(_iter_process_ids(state.groups)):
+            state.add_notice(error)
+            state.send_message(state.groups, Refusal(error, is_fatal=True))

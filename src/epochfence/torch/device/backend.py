@@ -11,9 +11,8 @@ import numpy as np
 
 from epochfence.errors import DeviceError
 from epochfence.protocol.records import NO_STEP
-from epochfence.protocol.service_messages import StateModified
 from epochfence.state.backend import State, Verdict
-from epochfence.state.guard import create_modification_error, describe_modification, is_bit_flip
+from epochfence.state.guard import ModificationReporter, describe_modification, is_bit_flip
 from epochfence.state.layout import Layout
 from epochfence.state.manifest import Manifest, compute_digest
 from epochfence.state.saved_copy import Staging
@@ -71,6 +70,7 @@ class DeviceBackend:
         self.state, self._mirror, self._apply_update = state, mirror, apply_update
         self._host_layout = Layout({k: v for k, v in state.items() if k not in mirror.arrays})
         self._has_last_verification_failed = self._is_device_modified = False
+        self._reporter = ModificationReporter()
         if mirror.has_host_changes():  # `epochfence verify` has loaded an initial state.
             mirror.load_device()
         self._host_checksum = self._compute_host_checksum()
@@ -137,10 +137,14 @@ class DeviceBackend:
         if is_intact:
             return True, None
         self._is_device_modified = True
-        description = describe_modification(list(differences or ["optimizer state or buffers"]))
-        if differences and not is_bit_flip(joined := np.concatenate([*differences.values()])):
-            raise create_modification_error(joined, list(differences))
+        suspects = list(differences or ["optimizer state or buffers"])
+        is_flip = not differences or is_bit_flip(np.concatenate([*differences.values()]))
+        digest = compute_digest([fingerprint.tobytes(), host_checksum.encode()]).hex()
+        report = self._reporter.create_report(
+            self.shard.position[0], digest, suspects, is_flip=is_flip, is_new=True
+        )
         if is_repeated:
+            description = describe_modification(suspects)
             raise DeviceError(f"in two consecutive steps on {self._mirror.device}, {description}")
         logger.warning(
             "the state of step %d changed on %s outside the update, in %s; the change and the "
@@ -149,8 +153,7 @@ class DeviceBackend:
             self._mirror.device,
             ", ".join(map(repr, differences or ())) or "host memory or only temporarily",
         )
-        digest = compute_digest([fingerprint.tobytes(), host_checksum.encode()]).hex()
-        return False, StateModified(digest, description)
+        return False, report
 
     def create_early_verifier(self) -> None:
         return None
