@@ -680,6 +680,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A thread's `Trainer.log` suppresses the loss entries](logging-thread-suppressed-losses.md)
 - [A transfer had no logged end, and the checker excused it](transfer-without-logged-end.md)
 - [A write of the loop was undone with only a warning](single-write-undone.md)
+- [Sixteen flipped bytes in one group ended the job](flipped-burst-ended-launcher.md)
 - [An admitted rank installed an older snapshot](admitted-rank-installed-an-older-snapshot.md)
 - [An aggregator admitted a member of another run](aggregator-admitted-other-run.md)
 - [An aggregator's fault removed the groups behind it](aggregator-fault-removed-children.md)

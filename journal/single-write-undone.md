@@ -41,5 +41,6 @@ PyTorch ignores the flag, but its version counters already refused every write e
 They count as a write, and ended the launcher with all its groups. Undoing them would also undo `parameter.data.add_(1)` on a scalar, and
 restarting the group would skip such a write silently. So after a change of at most 8 bytes, which one failed memory chip can cause, the launcher
 abandons only that group, and exits with 8 after the final export. A larger change is more likely a write, and still ends it at once.
+[A later fix](flipped-burst-ended-launcher.md) replaced this rule.
 
 Tests: `tests/member/test_single_group.py`, `tests/member/test_state_writes.py` and `tests/launcher/test_flipped_bits.py`.

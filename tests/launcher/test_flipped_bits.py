@@ -3,6 +3,7 @@
 import sys
 
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
 
 from epochfence.checkpoint.file import read_export
 
@@ -42,6 +43,16 @@ def test_flipped_bits_in_one_group_do_not_end_the_job(workspace, mask, min_repli
     assert "outside the update" in run.stderr
     state, _ = read_export(workspace.directory / "exports/final-step-30", 0)
     assert state["weights"].tolist() == [30] * 4
+
+
+@parametrize_trigger(
+    "mask", "one bit", "16 bytes", "no other group shows that the memory is faulty"
+)
+def test_flipped_bits_in_the_only_group_do_not_end_the_job(workspace, mask):
+    run = workspace.start_command("run", "--", sys.executable, "-c", PROGRAM, MASKS[mask], 30, 1)
+    exit_code = run.wait_for_exit()
+    assert "outside the update" in run.stderr
+    check_promise(exit_code == 0, exit_code)
 
 
 def test_second_burst_of_a_process_ends_only_its_group(workspace):
