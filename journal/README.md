@@ -427,6 +427,10 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### PyTorch and data loading
 
+- [`verify` reported a stream's cursors as undeclared state](verify-compared-stream-cursors.md)
+- [`OrthoGrad` was refused unless its parameters were sorted](wrapper-state-order-refused.md)
+- [An upload made forked workers block in obstore](store-client-hung-forked-workers.md)
+- [Dropping Parquet streams hung healthy groups](stream-finalizers-hung-groups.md)
 - [A `break` in a predicted trial dropped the last step](break-in-predicted-trial-dropped-step.md)
 - [Streams with a fixed order and additive noise were refused](additive-noise-was-refused.md)
 - [A "first" buffer was spliced from several batches](list-spliced-integer-buffer.md)
@@ -616,6 +620,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### Other
 
+- [A store's error omitted the cause of a failed connection](store-error-omitted-cause.md)
+- [Big-endian gradients crashed with a weight or `--reproducible`](big-endian-gradients-crashed.md)
 - [A late inventory counted as empty](late-inventory-counted-as-empty.md)
 - [First copies shared the link with further copies](first-copies-shared-the-link.md)
 - [Operands exceeded the frame limit](operands-exceeded-the-frame-limit.md)

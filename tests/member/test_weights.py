@@ -76,3 +76,20 @@ def test_zero_weight_removes_huge_values_and_keeps_infinity(dtype):
     (scaled,) = scale_gradients({"a": np.array([1e7, -1e30, math.inf], dtype)}, 0.0, None).values()
     assert scaled.dtype == dtype
     assert np.abs(scaled[:2]).max() < 1e-16 and not np.isfinite(scaled[2])
+
+
+class BigEndianTrainer(WeightedTrainer):
+    def train(self):
+        gradients = {"weighted": np.array([1.5, 2], ">f4"), "unweighted": np.ones(1, ">f8")}
+        for _ in self.replica.iter_steps(self.final_step):
+            self.replica.submit_gradients(gradients, weight=self.weights[self.group])
+
+
+@pytest.mark.parametrize("weight", [None, 2])
+@pytest.mark.parametrize("options", [{}, {"batches_per_step": 2, "reproducible": True}])
+def test_big_endian_gradient_trains(create_job, weight, options):
+    job = create_job(BigEndianTrainer, group_count=1, weights=[weight], service_options=options)
+    job.start_all()
+    job.wait_for_success()
+    event = job.wait_for_event("finished")
+    assert (event.weighted, event.unweighted) == ([1.5, 2], [3])

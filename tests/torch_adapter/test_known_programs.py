@@ -19,18 +19,25 @@ from epochfence.torch import Replica
 
 
 @pytest.mark.usefixtures("cluster")
-@parametrize_trigger("wrapper", "Lookahead", "OrthoGrad", "a restore reorders the inner state")
-def test_optimizer_wrapper_trains(wrapper):
-    library, model = pytest.importorskip("pytorch_optimizer"), nn.Linear(8, 2)
-    optimizer = getattr(library, wrapper)(torch.optim.AdamW(model.parameters()))
-    try:
-        with Replica(model, optimizer) as replica:
-            for _ in replica.iter_steps(3):
-                replica.backward(model(torch.randn(4, 8)).square().mean())
-                replica.submit_gradients()
-    except ConfigurationError as error:
-        assert "changes attribute 'optimizer'" in str(error)
-        check_promise(False, error)
+@pytest.mark.parametrize("wrapper", ["Lookahead", "OrthoGrad"])
+def test_optimizer_wrapper_trains_like_a_plain_loop(wrapper):
+    def create_program():
+        torch.manual_seed(0)
+        model = nn.Linear(8, 2)
+        return model, getattr(library, wrapper)(torch.optim.AdamW(model.parameters(), 0.1))
+
+    library, inputs = pytest.importorskip("pytorch_optimizer"), torch.arange(32.0).view(4, 8) / 32
+    expected, optimizer = create_program()
+    for _ in range(7):
+        optimizer.zero_grad()
+        expected(inputs).square().mean().backward()
+        optimizer.step()
+    model, optimizer = create_program()
+    with Replica(model, optimizer) as replica:
+        for _ in replica.iter_steps(7):
+            replica.backward(model(inputs).square().mean())
+            replica.submit_gradients()
+    torch.testing.assert_close(model.state_dict(), expected.state_dict())
 
 
 @parametrize_trigger("reserve_bytes", 1 << 18, 0, "the state's layout is fixed before step 0")

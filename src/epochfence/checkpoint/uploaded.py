@@ -8,8 +8,8 @@ from epochfence.checkpoint.file import create_tensor_views, select_exported_tens
 from epochfence.checkpoint.info import ExportInfo
 from epochfence.checkpoint.weights import list_chunks
 from epochfence.errors import ConfigurationError
+from epochfence.objectstore.bucket_process import open_isolated_store
 from epochfence.objectstore.chunks import REQUEST_TIMEOUT_SECONDS, UploadedShard, transfer_chunks
-from epochfence.objectstore.client import open_store
 from epochfence.objectstore.rebuilding import read_uploads
 from epochfence.protocol.schedule import find_batch_position, list_quarantined_batches
 from epochfence.protocol.uploads import Upload, UploadLocation
@@ -18,7 +18,7 @@ from epochfence.state.memory import allocate_buffer
 
 def find_upload(url: str, step: int | None = None) -> Upload:
     """Return the newest upload, or the newest one of `step`."""
-    if not (stored := read_uploads(open_store(url, REQUEST_TIMEOUT_SECONDS))):
+    if not (stored := read_uploads(open_isolated_store(url, REQUEST_TIMEOUT_SECONDS))):
         raise ConfigurationError(f"{url} has no complete upload")
     if uploads := [each for each in stored if step in (None, each.step)]:
         return uploads[-1]

@@ -35,11 +35,15 @@ def exempt_array(array: Array) -> None:
     _library_arrays[id(array)] = array
 
 
+def is_exempt_array(array: object) -> bool:
+    return id(array) in _library_arrays
+
+
 def describe_arrays(arrays: Mapping[str, Array]) -> Description:
     return {
         repr(name): xxh3_64_hexdigest(np.ravel(array).view(np.uint8).data)
         for name, array in arrays.items()
-        if id(array) not in _library_arrays
+        if not is_exempt_array(array)
     }
 
 

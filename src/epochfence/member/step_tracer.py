@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from epochfence.member.state_handover import is_exempt_array
 from epochfence.protocol.member_settings import MemberSettings
 from epochfence.protocol.steps import SavedStep
 from epochfence.protocol.verification import PLAN_VARIABLE, TracedStep, TracePlan, format_trace_name
@@ -51,6 +52,9 @@ class StepTracer:
             content.tofile(self._initial_state_path)
         path = self._get_trace_path(saved.index)
         digests = layout.compute_tensor_digests()
+        for name, array in self._state.items():
+            if is_exempt_array(array):  # A resumed stream may encode an equal position otherwise.
+                del digests[name]
         for name, describe_entries in self.expanded_tensors.items():
             del digests[name]
             digests |= describe_entries()

@@ -9,7 +9,8 @@ from itertools import chain, zip_longest
 from threading import Event
 from typing import TypeVar
 
-from epochfence.objectstore.client import StoreError, open_store
+from epochfence.objectstore.bucket_process import open_isolated_store
+from epochfence.objectstore.client import StoreError
 from epochfence.objectstore.index import UPLOADS_PREFIX, get_marker_key
 from epochfence.protocol.uploads import UploadLocation
 from epochfence.state.manifest import Manifest, decode_manifest
@@ -55,14 +56,14 @@ class UploadedShard:
         self, location: UploadLocation, rank: int, checksum: str, cancelled: Event | None = None
     ) -> None:
         self._cancelled = cancelled or Event()
-        self._store = open_store(location.url, REQUEST_TIMEOUT_SECONDS, self._cancelled)
+        self._store = open_isolated_store(location.url, REQUEST_TIMEOUT_SECONDS, self._cancelled)
         self._is_uploading, self._progress_at = False, -math.inf
         self._prefix = f"{UPLOADS_PREFIX}/{location.name}/rank-{rank}"
         self._index_id, self.checksum = location.index_id, checksum
 
     def check_shared_store(self) -> None:
         """A write to a directory that is not mounted here would succeed, and be read back."""
-        store = open_store(self._store.url, MARKER_TIMEOUT_SECONDS, self._cancelled)
+        store = open_isolated_store(self._store.url, MARKER_TIMEOUT_SECONDS, self._cancelled)
         if store.read_object(key := get_marker_key(self._index_id)) is None:
             raise StoreError(
                 f"{store.url} on this machine is not the store of the service, or its {key} was "

@@ -56,6 +56,11 @@ def describe_error(error: BaseException) -> str:
     summary = re.split(r"[<\n]", text, maxsplit=1)[0].rstrip(": ")
     if code := re.search(r"<Code>(\w+)</Code>", text):
         summary += f": {code[1]}"
+    elif "InvalidCertificate(" in text:
+        reason = re.findall(r"InvalidCertificate\((?:\s*Other\w*\()*\s*(\w*)", text)[0]
+        summary += f": invalid certificate ({reason}); set SSL_CERT_FILE for a private authority"
+    elif causes := re.findall(r'(?:message|error): "([^"\n]*)"', text.partition("HttpError {")[2]):
+        summary += f": {causes[-1]}"
     summary = re.sub(r"(?<=://)[^/@\s]*@|\?\S*", "", summary)
     for name, value in os.environ.items():
         if _SECRET_VARIABLE.fullmatch(name) and len(value) >= MIN_SECRET_LENGTH:
@@ -240,7 +245,7 @@ class BucketStore:
         self.delete_objects(keys)
 
 
-class _TimedStore:
+class TimedStore:
     def __init__(self, store: ObjectStore, timeout_seconds: float, cancelled: Event) -> None:
         self.url, self._store, self._cancelled = store.url, store, cancelled
         self._runner = get_request_runner(store.url, timeout_seconds)
@@ -274,4 +279,4 @@ def open_store(url: str, timeout_seconds: float, cancelled: Event | None = None)
     """A request is repeated twice if it fails, or has no answer for at least `timeout_seconds`."""
     url = normalize_store_url(url)
     store = DirectoryStore(url) if url.startswith("file:") else BucketStore(url, timeout_seconds)
-    return _TimedStore(store, timeout_seconds, cancelled or Event())
+    return TimedStore(store, timeout_seconds, cancelled or Event())

@@ -25,6 +25,7 @@ def _get_submitted_dtype(dtype: Dtype) -> Dtype:
     """Return the dtype in which a sum of `dtype` cannot overflow. Its mean has that dtype too."""
     if dtype.kind in "biu":
         return np.dtype(np.float64)
+    dtype = dtype if dtype.isnative else dtype.newbyteorder("=")
     is_narrow = dtype == np.float16 or (dtype.itemsize == 1 and dtype.kind in "fV")
     return np.dtype(np.float32) if is_narrow and np.can_cast(dtype, np.float32) else dtype
 

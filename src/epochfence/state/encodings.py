@@ -69,6 +69,8 @@ class MaximumEncoding(Encoding):
 
 def scale_values(values: Array, factor: float) -> Array:
     """Return `factor` times the numbers in `values`. Narrow floats and integers are widened."""
+    if not values.dtype.isnative:
+        values = values.astype(values.dtype.newbyteorder("="))
     if values.itemsize == 1 and values.dtype.kind in "fV" and np.can_cast(values.dtype, np.float32):
         values = values.astype(np.float32)
     if values.dtype.kind == "S" or (

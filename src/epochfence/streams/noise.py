@@ -52,6 +52,7 @@ def _read_prefix(settings: StreamSettings, stream_index: int) -> _Prefix:
         if index in (0, TRIAL_PART_COUNT - 1):
             entries = _iter_entries(reader.get_stream_state())
             states.append({path: settings.handler.encode_state(v) for path, v in entries})
+    reader.close()
     return _Prefix(items, *states)
 
 

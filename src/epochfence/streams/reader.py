@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Iterator
+from contextlib import closing
 from dataclasses import dataclass, field, replace
 from itertools import chain, islice
 from typing import Any, NamedTuple
@@ -9,6 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from epochfence.errors import ConfigurationError
+from epochfence.streams.finalization import release_references
 from epochfence.streams.items import ItemHandler, derive_seed
 
 CURSOR_INTERVAL = 16
@@ -90,6 +92,13 @@ class StreamReader:
         self.read_part_count = 0
         self.is_resumable = True
         self.on_part_skipped: Callable[[int, list[Any]], None] | None = None
+
+    def close(self) -> None:
+        """The next `read_part` opens the stream again."""
+        references: list[object] = [self._stream, self._iterator]
+        self._stream = self._iterator = None
+        if references[1] is not None:
+            release_references(references)
 
     def has_cursor(self, part_index: int) -> bool:
         """Return whether the update carries a cursor for this part. The streams take turns."""
@@ -183,14 +192,15 @@ class StreamReader:
 
     def _seek_block(self, first_part: int, shared: Cursor | None) -> Iterator[Any]:
         """Return an iterator that is at `first_part` or earlier, or has just read that block."""
-        iterator, self._iterator = self._iterator, None  # An exception ends a generator.
         cursors = filter(None, (self.find_cursor(first_part), shared) if self.is_resumable else ())
         cursor = max((c for c in cursors if c.part_index <= first_part), default=None)
-        if iterator is not None and self._next_part <= first_part:
+        if self._iterator is not None and self._next_part <= first_part:
             # Opening a stream may cost more than reading a few parts.
             distance = cursor.part_index - self._next_part if cursor else 0
             if distance <= CURSOR_INTERVAL * self._settings.stride:
+                iterator, self._iterator = self._iterator, None  # An exception ends a generator.
                 return iterator
+        self.close()
         if cursor:
             return self._resume_stream(cursor)
         self._next_part = 0
@@ -221,8 +231,9 @@ class StreamReader:
 def run_trial(settings: StreamSettings) -> tuple[list[Any], bytes]:
     """Return the first items of stream 0 and a state of it. Raises unless it resumes exactly."""
     trial = replace(settings, part_size=1, shuffle_window=0, stride=1)
-    digest, reader = settings.handler.compute_digest, StreamReader(trial, 0)
-    items = [reader.read_part(index)[0] for index in range(TRIAL_PART_COUNT)]
+    digest = settings.handler.compute_digest
+    with closing(StreamReader(trial, 0)) as reader:
+        items = [reader.read_part(index)[0] for index in range(TRIAL_PART_COUNT)]
     cursor = reader.find_cursor(CURSOR_INTERVAL)
     assert cursor is not None
     for first_index, start in ((0, None), (CURSOR_INTERVAL, cursor)):
@@ -233,6 +244,7 @@ def run_trial(settings: StreamSettings) -> tuple[list[Any], bytes]:
             )
         except CursorMismatchError:
             is_equal = False
+        reader.close()
         if not is_equal:
             subject = "after load_state_dict()" if start else "in a second iteration"
             raise ConfigurationError(

@@ -5,6 +5,7 @@ one. Their first items cannot tell these apart, so such streams must declare it.
 """
 
 from collections import Counter
+from contextlib import closing
 from dataclasses import replace
 
 from epochfence.errors import ConfigurationError
@@ -18,7 +19,9 @@ def _digest_items(settings: StreamSettings, stream_index: int, item_count: int) 
     """Apart from the program's own generator seeds, every stream gets the same seeds here."""
     reader = StreamReader(replace(settings, part_size=1, shuffle_window=0), stream_index)
     reader.block_seed = 0
-    return tuple(settings.handler.compute_digest(reader.read_part(i)) for i in range(item_count))
+    with closing(reader):
+        parts = map(reader.read_part, range(item_count))
+        return tuple(map(settings.handler.compute_digest, parts))
 
 
 def _digest_generators(settings: StreamSettings, stream_index: int) -> list[str]:

@@ -65,6 +65,8 @@ class StreamSet:
 
     def close(self) -> None:
         """Call this before a fork, whose child would share the offsets of open files."""
+        for reader, _ in self._readers.values():
+            reader.close()
         self._readers, self._new_cursors, self._new_digests = {}, {}, {}
 
     def set_cursors(self, cursors: dict[int, Cursor]) -> None:
@@ -94,7 +96,7 @@ class StreamSet:
         idle_count = CURSOR_INTERVAL + self.settings.block_part_count
         idle_count *= self.layout.micro_batch_count
         while self._readers[oldest := next(iter(self._readers))][1] < index - idle_count:
-            del self._readers[oldest]
+            self._readers.pop(oldest)[0].close()
         return reader
 
     def _count_reads(self, count: int) -> None:

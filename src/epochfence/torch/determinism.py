@@ -29,6 +29,15 @@ def seed_generators(seed: int) -> None:
     np.random.seed(seed)
 
 
+@contextmanager
+def fork_generators() -> Iterator[None]:
+    """Undo the block's draws from the generators that `seed_generators` seeds."""
+    with ExitStack() as restorations, fork_torch_generators():
+        restorations.callback(random.setstate, random.getstate())
+        restorations.callback(np.random.set_state, np.random.get_state())
+        yield
+
+
 def is_elementwise(optimizer: optim.Optimizer) -> bool:
     """Return whether `optimizer` is known to treat each element of a parameter by itself."""
     return type(optimizer) in _ELEMENTWISE_OPTIMIZERS
@@ -110,12 +119,10 @@ def limit_threads(*, is_single_threaded: bool) -> Iterator[None]:
 def isolate_update(seed: int, *, runs_user_code: bool) -> Iterator[None]:
     """Make an update independent of the caller's generators and autocast."""
     with ExitStack() as restorations, torch.no_grad(), torch.autocast("cpu", enabled=False):
-        restorations.enter_context(fork_torch_generators())
+        restorations.enter_context(fork_generators() if runs_user_code else fork_torch_generators())
         if (active := find_active_module()) and torch.is_autocast_enabled(active[0]):
             restorations.enter_context(torch.autocast(active[0], enabled=False))
         if runs_user_code:
-            restorations.callback(random.setstate, random.getstate())
-            restorations.callback(np.random.set_state, np.random.get_state())
             seed_generators(seed)
         else:
             seed_torch_generators(seed)

@@ -48,8 +48,9 @@ def _copy_attributes(optimizer: Optimizer, memo: dict[int, Any]) -> Optimizer:
 def _describe_attribute(value: object, depth: int = MAX_ATTRIBUTE_DEPTH) -> object:
     if isinstance(value, Tensor) and not isinstance(value, nn.Parameter):
         return repr(get_local_tensor(value).detach().double().sum().item())
-    if isinstance(value, Optimizer):
-        value = list(value.state.values())
+    if isinstance(value, Optimizer):  # A restore changes the order of its state.
+        parameters = (p for group in value.param_groups for p in group["params"])
+        value = list(({parameter: {} for parameter in parameters} | dict(value.state)).values())
     if depth and isinstance(value, list | tuple | dict):
         items = value.values() if isinstance(value, dict) else value
         return [_describe_attribute(item, depth - 1) for item in items]

@@ -1,0 +1,15 @@
+# Dropping Parquet streams hung healthy groups
+
+**Found by.** The model tester `field` (program-2).
+
+**Symptom.** With 64 shuffled Parquet streams, one kill made the survivors block for up to 72 s some hundred steps later, and they were restarted as hung.
+
+**Cause.** `StreamSet` dropped its idle readers inside a load, and `datasets` sleeps for 5 s when such an iterator is finalized.
+
+**Fix.** `StreamReader.close` hands the stream and its iterator to a thread, at an eviction, a seek, a trial's end and a close. The caller waits up to 0.5 s for that thread unless
+an earlier one still runs, so an ordinary finalizer stays ordered with the next read. In one run of the reproduction, the longest stall was 1 s.
+
+**Rejected, by analysis.** `extend_deadline` would end the kills but keep the stalls. Never evicting keeps every reader's memory, and seeks drop iterators too.
+`__del__` would cover all sites, but the cycle collector may call it inside any lock.
+
+**Test.** `tests/torch_adapter/test_stream_finalizers.py`.
