@@ -23,6 +23,9 @@ class ModificationEvidence:
     def has_suspected_change(self) -> bool:
         return self._suspected is not None
 
+    def record_saved_step(self, contributors: Collection[int]) -> None:
+        self.saved_contributors = contributors
+
     def record_flip(self, group: int, digest: str, contributors: Iterable[int]) -> bool:
         """Return whether all of several contributors have now reported `digest`."""
         earlier = dict(self._flips.values()).get(digest)

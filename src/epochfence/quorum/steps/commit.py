@@ -149,7 +149,7 @@ def _commit_step(state: JobState, value: StepValue) -> None:
     steady = (g.steps.compute_seconds for g in members if not g.steps.is_first_computation)
     busy = (group.session.acknowledged_busy_seconds for group in members)
     contributors = set(list_contributors(state.schedule, value.step))
-    state.suspicion.modifications.saved_contributors = contributors
+    state.suspicion.modifications.record_saved_step(contributors)
     seconds = {
         group.id: max(group.steps.compute_seconds, group.session.acknowledged_busy_seconds)
         for group in members
