@@ -1,14 +1,18 @@
 """Saves each callback's `state_dict()` with a step, and returns the callbacks to a saved step."""
 
 import copy
-from collections.abc import Mapping, Set
-from contextlib import AbstractContextManager, suppress
+from collections.abc import Iterator, Mapping, Set
+from contextlib import AbstractContextManager, contextmanager, suppress
 from typing import Any
 
 from lightning.pytorch.callbacks import ModelCheckpoint, Timer
 from lightning.pytorch.utilities.model_helpers import is_overridden
 
 from epochfence.errors import EpochfenceError, create_unsaved_change_error
+from epochfence.frameworks.epoch_start_states import (
+    copy_epoch_start_states,
+    store_epoch_start_states,
+)
 from epochfence.frameworks.loop import FrameworkLoop
 from epochfence.lightning import checkpoints
 from epochfence.lightning.skipped_callbacks import SkippedCallbacks
@@ -86,8 +90,30 @@ class CallbackStates:
         """Wraps a warm-up."""
         return self._skipped.suspend_hooks(self._list_callbacks())
 
+    @contextmanager
+    def track_epoch_start(self, epoch: int, *, is_repeated: bool) -> Iterator[None]:
+        """Wraps `on_train_epoch_start`. `is_repeated` means that a step of `epoch` is saved."""
+        values = self._loop.values
+        if not is_repeated:
+            keys = {
+                callback.state_key
+                for callback in self._list_callbacks()
+                if is_overridden("on_train_epoch_start", callback)
+            }
+            states = {key: state for key, state in self._copy_states().items() if key in keys}
+            store_epoch_start_states(values, epoch, states)
+        earlier_states = copy_epoch_start_states(values, epoch) if is_repeated else {}
+        self._load_states(earlier_states)
+        yield
+        self._load_states(
+            {k: v for k, v in self._get_saved_states().items() if k in earlier_states}
+        )
+
     def load_states(self) -> None:
-        states = copy.deepcopy(self._get_saved_states())
+        self._load_states(self._get_saved_states())
+
+    def _load_states(self, states: Mapping[str, Any]) -> None:
+        states = copy.deepcopy(states)
         for callback in self._list_callbacks():
             if not states.get(callback.state_key):
                 continue

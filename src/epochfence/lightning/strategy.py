@@ -250,7 +250,7 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         loss = closure()
         if not (self._driver.is_dry_run or self._driver.loop.is_undone):
             self.precision_plugin._after_closure(self.lightning_module, optimizer)
-        self._driver.finish_step()
+        self._driver.finish_step(loss)
         return loss
 
     def _check_collective(self, name: str) -> None:

@@ -13,12 +13,16 @@ from typing import TYPE_CHECKING, Any
 import accelerate
 import transformers
 from torch.utils.data import DataLoader
-from transformers.trainer_callback import ExportableState, TrainerControl
+from transformers.trainer_callback import ExportableState, TrainerCallback, TrainerControl
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, has_length
 
 from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.frameworks.collectives import guard_collective_functions
 from epochfence.frameworks.devices import assign_member_device
+from epochfence.frameworks.epoch_start_states import (
+    copy_epoch_start_states,
+    store_epoch_start_states,
+)
 from epochfence.frameworks.loop import (
     FrameworkLoop,
     StepRestartError,
@@ -124,6 +128,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         del self.callback_handler.on_epoch_begin
         self._previous_buffers = {buffer: buffer.detach() for buffer in self.model.buffers()}
         self._initial_generators = GeneratorSnapshot()
+        self._initial_attributes = self._copy_epoch_start_attributes()
         with self._guard_hooks("on_epoch_begin"):
             return self.callback_handler.on_epoch_begin(*arguments, **keywords)
 
@@ -230,6 +235,20 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
     def _list_stateful_callbacks(self) -> list[Any]:
         return [c for c in self.callback_handler.callbacks if isinstance(c, ExportableState)]
 
+    def _copy_epoch_start_attributes(self) -> dict[str, Any]:
+        """Return those of the stateful callbacks that define `on_epoch_begin`, by their indexes."""
+        return {
+            str(index): copy.deepcopy(callback.state()["attributes"])
+            for index, callback in enumerate(self._list_stateful_callbacks())
+            if getattr(type(callback), "on_epoch_begin", None) is not TrainerCallback.on_epoch_begin
+        }
+
+    def _load_epoch_start_attributes(self, loop: FrameworkLoop, epoch: int) -> None:
+        states = copy_epoch_start_states(loop.values, epoch) if epoch else self._initial_attributes
+        for index, callback in enumerate(self._list_stateful_callbacks()):
+            for name, value in states.get(str(index), {}).items():
+                setattr(callback, name, copy.deepcopy(value))
+
     def _get_progress(self) -> dict[str, Any]:
         progress = {
             "state": {name: getattr(self.state, name) for name in _SAVED_FIELDS},
@@ -298,6 +317,8 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         """Repeat the call that followed step `step_index`, without logs, writes or changes."""
         self._load_progress(loop)
         self._set_counters(step_index)
+        if event == "on_epoch_begin":
+            self._load_epoch_start_attributes(loop, step_index // self._epoch_step_count)
         with self._replace_attribute("_is_dry_run", True), loop.undo_changes():
             self._call_start_callbacks(loop, event, step_index)
         self.control.should_training_stop = self.control.should_epoch_stop = False
@@ -352,6 +373,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         epoch, offset = divmod(loop.completed_index, self._epoch_step_count)
         if epoch and not offset and not loop.is_warmup:
             self._started_epoch = epoch
+            store_epoch_start_states(loop.values, epoch, self._copy_epoch_start_attributes())
             loop.end_epoch()
             self._call_start_callbacks(loop, "on_epoch_begin", loop.completed_index)
             self._begin_dataset_epoch(loop, epoch)
