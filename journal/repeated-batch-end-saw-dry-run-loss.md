@@ -6,4 +6,10 @@
 
 **Cause.** By the code, the repeated epilogue gets the loss of a dry run with later weights, and its assignment still clears the missed change.
 
-**Open.** No step saves its `outputs`. It was found too late in the round for a new refusal.
+**Fix.** Each step has the loss of its `outputs` as the metric `output_loss`, and a dry run overwrites its own loss with that. It is exact in a step of one batch. Otherwise it is the mean, since the groups' own losses differ anyway.
+
+**Rejected, by analysis.** Not counting the repeated hook's assignments would refuse the resume of every program that assigns a schedule there.
+
+**Open.** The batch and the other `outputs` are those of the dry run, since they may be tensors of any size.
+
+**Tests.** The last two of `tests/frameworks/test_lightning_repeated_hooks.py`, of which one is an expected failure.
