@@ -15,6 +15,7 @@ from typer.utils import get_params_from_function
 from epochfence.cli.errors import exit_on_error
 from epochfence.cli.plain_options import parse_plain_options
 from epochfence.monitoring.streams import reserve_standard_descriptors
+from epochfence.system.orphans import start_orphan_reaper
 from epochfence.system.paths import parse_local_path
 
 COMMAND_FUNCTIONS = {
@@ -116,6 +117,7 @@ def create_app(command_names: Iterable[str] = COMMAND_FUNCTIONS) -> typer.Typer:
 
 def main() -> None:
     reserve_standard_descriptors()
+    start_orphan_reaper()
     # Importing the other commands and building their parsers would delay a restarted service.
     requested = [name for name in sys.argv[1:2] if name in COMMAND_FUNCTIONS]
     with exit_on_error():

@@ -44,6 +44,7 @@ REFUSAL_TIMEOUT_SECONDS = 10.0
 """After one listed address has refused a new process, the others have this long to accept it."""
 RESOLVE_TIMEOUT_SECONDS = 10.0
 """A scheduler may publish the service's name this long after it starts the members."""
+ADDRESS_CHECK_SECONDS = 2.0
 ROUTE_WARNING_SECONDS = 10.0
 _generator = random.Random()
 """The global generator belongs to the training program."""
@@ -83,6 +84,15 @@ def _is_listening_on_interface(port: int) -> bool:
         except OSError as error:
             return error.errno == errno.EADDRINUSE
     return False
+
+
+def _has_address(host: str) -> bool:
+    try:
+        with socket.socket(get_family(host), socket.SOCK_DGRAM) as probe:
+            probe.bind((host, 0))
+    except OSError as error:
+        return error.errno != errno.EADDRNOTAVAIL
+    return True
 
 
 class LocalHostFinder:
@@ -134,6 +144,15 @@ class LocalHostFinder:
         while (host := await asyncio.to_thread(self._find_host, math.inf)) is None:
             await asyncio.sleep(MAX_RETRY_SECONDS)
         return host
+
+    async def wait_for_replacement(self, host: str) -> str:
+        """Return another host once the machine has lost the IP address `host` for it."""
+        while True:
+            await asyncio.sleep(ADDRESS_CHECK_SECONDS)
+            if not _has_address(host):
+                new_host = await self.wait_for_host_async()
+                if not (is_loopback(new_host) or _has_address(host)) and _has_address(new_host):
+                    return new_host
 
 
 def draw_delay(max_seconds: float) -> float:

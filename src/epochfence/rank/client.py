@@ -110,6 +110,7 @@ class MemberClient:
         # A launcher knows whether its job has finished, and a new member has no job.
         connect_timeout = settings.connect_timeout if has_job and not has_launcher else math.inf
         finder = LocalHostFinder(settings.quorum, settings.token, settings.advertise_host)
+        self._host_finder = finder
         is_new = not (has_job or has_launcher)  # Only its `quorum` may never have been valid.
         host = finder.wait_for_host() if is_new else finder.wait_for_host(math.inf, connect_timeout)
         ports: Sequence[int] = settings.ports
@@ -205,6 +206,7 @@ class MemberClient:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(accept_clients(self._listener, accepted, self._accept_client))
+                tasks.create_task(self._watch_address())
                 if self._leader:
                     self._leader.start(self._create_join())
                 tasks.create_task(self._leader.run() if self._leader else self._maintain_link())
@@ -221,6 +223,12 @@ class MemberClient:
                 self._link.close()
             if self._leader:
                 self._leader.close()
+
+    async def _watch_address(self) -> None:
+        """The listener, the aggregator and the program's process group all use the old address."""
+        host = await self._host_finder.wait_for_replacement(self.address.host)
+        reason = f"this machine's address has changed from {self.address.host} to {host}"
+        self._executor.fail(ConnectionError(f"{reason}; restart this process"))
 
     def send_reply(self, reply: ranks.RankReply) -> None:
         if self.history and not isinstance(reply, ranks.RankHeartbeat):
