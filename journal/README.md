@@ -687,6 +687,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A transfer had no logged end, and the checker excused it](transfer-without-logged-end.md)
 - [A write of the loop was undone with only a warning](single-write-undone.md)
 - [Sixteen flipped bytes in one group ended the job](flipped-burst-ended-launcher.md)
+- [A member kept an address that its machine had lost](member-kept-lost-address.md)
+- [A launcher as PID 1 left zombies](pid-1-left-zombies.md)
 - [An admitted rank installed an older snapshot](admitted-rank-installed-an-older-snapshot.md)
 - [An aggregator admitted a member of another run](aggregator-admitted-other-run.md)
 - [An aggregator's fault removed the groups behind it](aggregator-fault-removed-children.md)
