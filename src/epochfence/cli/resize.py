@@ -12,7 +12,8 @@ from epochfence.cli import options
 from epochfence.cli.errors import CommandError
 from epochfence.cli.requests import RETRY_SECONDS, execute_operation, fetch_recovered_status
 from epochfence.errors import ConfigurationError
-from epochfence.protocol.records import MAX_GROUP_COUNT, get_lineage_id
+from epochfence.protocol.limits import MAX_JOB_GROUP_COUNT
+from epochfence.protocol.records import get_lineage_id
 
 
 def _wait_for_copies(
@@ -54,13 +55,15 @@ def resize_job(
     quorum: options.QuorumOption,
     groups: Annotated[
         int | None,
-        typer.Option(min=1, max=MAX_GROUP_COUNT, help="The new count. The highest indexes change."),
+        typer.Option(
+            min=1, max=MAX_JOB_GROUP_COUNT, help="The new count. The highest indexes change."
+        ),
     ] = None,
     min_replicas: Annotated[
         int | None,
         typer.Option(
             min=1,
-            max=MAX_GROUP_COUNT,
+            max=MAX_JOB_GROUP_COUNT,
             help="Default: unchanged, or a majority if it was one before a growth, or if it "
             "exceeds --groups.",
         ),
