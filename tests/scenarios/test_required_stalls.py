@@ -1,7 +1,7 @@
 """Stalls that contradict P5 or P7. In each, the reports equal those of a job with later steps."""
 
 import pytest
-from jobs.known_issues import check_promise, parametrize_trigger
+from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
 from scenarios.runner import ScenarioRunner
 
 THREE_GROUPS = "job group_count=3 min_replicas=2\nstart A,0,1,2\nsave-steps A 0,1,2\n"
@@ -133,11 +133,12 @@ def test_stall_names_its_groups_and_its_command(name):
     run_case(name).run_script(f"expect {CASES[name][1]}")
 
 
-@pytest.mark.xfail(strict=True, reason="no proof is possible without the named groups")
+@mark_known_issue("no proof is possible without the named groups")
 @pytest.mark.parametrize("name", CASES)
 def test_healthy_minimum_resumes_without_an_operator(name):
     service = CASES[name][1][0]
-    run_case(name).run_script(f"expect {service} counters.commits>0 stall_kind=None")
+    mismatch = run_case(name)._find_mismatch(service, ["counters.commits>0", "stall_kind=None"])
+    check_promise(mismatch is None, mismatch)
 
 
 @pytest.mark.parametrize(
@@ -158,12 +159,15 @@ def test_force_ends_the_stall_and_keeps_every_saved_step(name, groups):
 
 
 @pytest.mark.parametrize("name", [n for n in CASES if "epoch change" in n or "start is lost" in n])
-def test_simulated_operator_forces_a_stall_after_an_interrupted_epoch_change(name):
-    runner = run_case(name)
+def test_force_ends_a_stall_after_an_interrupted_epoch_change(name):
+    """One old disk does not require the stall, so the simulated operator does not excuse it."""
+    runner, has_old_disk = run_case(name), "old disk" in name
     saved = dict(runner.job.invariants.saved)
-    if "old disk" in name:
+    if has_old_disk:
         runner.job.restored_groups.add(3)
-    runner.run_script("resolve-stall A\nwait A counters.commits>1")
+    runner.run_script("resolve-stall A\nsleep 1")
+    assert runner.job.operator.has_forced_recovery != has_old_disk
+    runner.run_script("force A\n" * has_old_disk + "wait A counters.commits>1")
     assert saved.items() < runner.job.invariants.saved.items()
 
 

@@ -7,17 +7,18 @@ from epochfence.testing.simulator.job import AUDITED_SEEDS, FIRST_STORE_SEED, MA
 QUICK_SEED_COUNT = 400
 BATCH_SIZE = 50
 STORE_BATCH_SIZE = 30
-REPEATED_FORCE_SEED = 295
+REPEATED_FORCE_SEEDS = (295, 7_000_031)
 
 
 @pytest.mark.parametrize("first_seed", range(0, QUICK_SEED_COUNT, BATCH_SIZE))
 def test_quick_seeds_keep_every_promise(first_seed):
     seeds = range(first_seed, first_seed + BATCH_SIZE)
-    results = [simulate_seed(seed) for seed in seeds if seed != REPEATED_FORCE_SEED]
+    results = [simulate_seed(seed) for seed in seeds if seed not in REPEATED_FORCE_SEEDS]
     assert {result.seed: result.failure for result in results if result.failure} == {}
     assert sum(result.fault_count for result in results) > 10 * BATCH_SIZE
     assert sum(result.epoch_count for result in results) > 2 * BATCH_SIZE
     assert sum(result.is_unrecoverable for result in results) < BATCH_SIZE / 10
+    assert [result.seed for result in results if result.delayed_detection_count] == []
 
 
 @pytest.mark.parametrize("offset", [0, 8])
@@ -27,12 +28,27 @@ def test_seeds_with_many_groups_keep_every_promise(offset):
 
 
 @mark_known_issue("each restart of a bare majority without a launcher needs another force")
-def test_bad_batch_after_a_force_resumes_within_the_timeout():
-    result = simulate_seed(REPEATED_FORCE_SEED)
+@pytest.mark.parametrize("seed", REPEATED_FORCE_SEEDS)
+def test_bad_batch_after_a_force_resumes_within_the_timeout(seed):
+    result = simulate_seed(seed)
     assert result.failure is None or (
         result.failure.startswith("P5") and result.forced_recovery_count > 1
     )
     check_promise(result.failure is None, result.failure)
+
+
+@pytest.mark.parametrize("seed", [2806, 40_000_000_112])
+def test_seeds_that_failed_in_earlier_versions_keep_every_promise(seed):
+    result = simulate_seed(seed)
+    assert (result.failure, result.delayed_detection_count) == (None, 0)
+
+
+@mark_known_issue("no report proves that the remaining disks are current")
+def test_faults_that_p7_tolerates_need_no_force():
+    results = [simulate_seed(seed) for seed in (*range(24), 1008)]
+    assert [result.failure for result in results if result.failure] == []
+    forced_seeds = [result.seed for result in results if result.tolerated_fault_force_count]
+    check_promise(not forced_seeds, forced_seeds)
 
 
 def test_a_seed_reproduces_its_trace():

@@ -44,6 +44,9 @@ def run_simulation(
         totals["resizes"] += result.resize_count
         totals["rollbacks"] += result.rollback_count
         totals["forced_recoveries"] += result.forced_recovery_count
+        totals["forces_after_tolerated_faults"] += result.tolerated_fault_force_count
+        totals["forced_starts"] += result.forced_start_count
+        totals["delayed_hang_detections"] += result.delayed_detection_count
         totals["unrecoverable_jobs"] += result.is_unrecoverable
     print(json.dumps(totals))
     if totals["failures"]:

@@ -18,14 +18,14 @@ def resolve_initial_state_stall(job: Job, service: ServiceProcess, groups: list[
         return False
     is_ambiguous = job.has_distinct_states or len(groups) == 1
     require(is_ambiguous, "P5", f"groups {groups} have equal initial states, but wait for group 0")
-    job.has_waived_group_zero = True
+    job.forced_start_count += 1
     job.operator._send_command(service, Recover(True), lambda _: None)
     return True
 
 
 def check_initial_state_source(job: Job) -> None:
     step_zero = job.invariants.saved.get(0)
-    is_waived = job.has_waived_group_zero or job.operator.has_forced_recovery
+    is_waived = job.forced_start_count > 0 or job.operator.has_forced_recovery
     if step_zero is None or is_waived:
         return
     is_from_group_zero = job.group_zero_states.issuperset(step_zero.checksums)

@@ -102,7 +102,8 @@ class Job:
         self.has_distinct_states = random.random() < 0.5
         self.group_zero_states: set[str] = set()
         """The initial states of all its processes."""
-        self.has_waived_group_zero = False
+        self.forced_start_count = 0
+        """The forces of a start without the initial state of group 0."""
         """The operator has let step 0 be chosen without group 0."""
         world.max_delay_seconds = random.choice((0.001, 0.01, 0.05))
 
@@ -137,6 +138,8 @@ class Job:
         """Otherwise, a batch whose fault is "exited" kills its process by a signal."""
         """How every computation of each of these batches fails on the last rank."""
         self.longest_hang_seconds = 0.0
+        self.delayed_detection_count = 0
+        """The waits that exceeded their timeout, since an earlier hang delayed a detection."""
         """The longest injected hang after which a process went on, as after a slow computation."""
         self.on_bad_batch: Callable[[MemberProcess], None] | None = None
         self.operator, self.operations = Operator(self), Operations(self)

@@ -30,6 +30,8 @@ class Operator(Process):
         self._job = job
         self.drain_results: list[CommandResult] = []
         self.forced_recovery_count = 0
+        self.tolerated_fault_force_count = 0
+        """The forces after no more disk losses than P7 tolerates. Each contradicts P5 or P7."""
         self.has_forced_recovery = False
         """The command was sent, although its answer may be lost."""
         self.destroyed_groups: set[int] = set()
@@ -77,8 +79,12 @@ class Operator(Process):
                 self._send_command(service, Drain(group, force), self.drain_results.append)
 
     def force_recovery(self, service: ServiceProcess, accepted_risk: str | None = None) -> None:
+        is_tolerated = self._job.invariants.disk_losses.tolerated_count >= 0
+
         def count_result(result: CommandResult) -> None:
-            self.forced_recovery_count += result.is_successful and result.risk is not None
+            if result.is_successful and result.risk is not None:
+                self.forced_recovery_count += 1
+                self.tolerated_fault_force_count += is_tolerated
 
         self.has_forced_recovery = True
         self._job.invariants.permit_forced_recovery()
@@ -184,15 +190,11 @@ class Operator(Process):
             )
             if not has_proof:
                 return True
-        # The proof distrusts one restarted member, even beside an old disk outside the epoch.
-        distrusts_member = old.isdisjoint(record.groups) and not restarted.isdisjoint(record.groups)
-        may_have_old_disk = running != groups and (distrusts_member if old else bool(restarted))
+        may_have_old_disk = running != groups and not old and bool(restarted)
         has_member = len(intact.intersection(record.groups)) > may_have_old_disk
         if has_member and record.number == record.job.resize_epoch and not is_started:
             return False
-        state = service.machine.state
-        is_proposer = state is not None and state.term.service_id == record.term.service_id
-        wins_tie = running == groups and is_proposer
+        wins_tie = running == groups and service.service_id == record.term.service_id
         if len(running) < record.job.min_replicas:
             return True
         voter_count = len(intact) - may_have_old_disk

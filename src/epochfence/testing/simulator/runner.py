@@ -51,6 +51,9 @@ class SeedResult:
     is_unrecoverable: bool
     resize_count: int
     rollback_count: int
+    tolerated_fault_force_count: int = 0
+    forced_start_count: int = 0
+    delayed_detection_count: int = 0
 
 
 def _list_possible_sizes(job: Job) -> list[Resize]:
@@ -271,6 +274,9 @@ def simulate_seed(seed: int, trace: Callable[[str], None] | None = None) -> Seed
         is_unrecoverable,
         sum(epoch.number == epoch.job.resize_epoch for epoch in job.invariants.epochs.values()),
         sum(epoch.number == epoch.job.fork_epoch for epoch in job.invariants.epochs.values()),
+        job.operator.tolerated_fault_force_count,
+        job.forced_start_count,
+        job.delayed_detection_count,
     )
 
 

@@ -55,7 +55,7 @@ class ServiceProcess(Process):
         super().__init__(job.world, f"service-{index}", f"service-{index}")
         self._job = job
         self._log: list[LogRecord] = job.service_disks[index]
-        service_id = job.world.random.getrandbits(60)
+        self.service_id = service_id = job.world.random.getrandbits(60)
         standby = None
         if job.has_standbys and index > 0:
             standby = StandbySettings(get_service_address(index), job.get_quorum())

@@ -33,10 +33,14 @@ def get_hang_detection_delay(job: Job) -> float:
 def supervise_until(
     job: Job, groups: list[int], is_done: Callable[[], bool], timeout: float, goal: str
 ) -> None:
+    """A wait that needs `get_hang_detection_delay` beyond `timeout` is counted, and continues."""
     world = job.world
-    deadline = world.now + timeout + get_hang_detection_delay(job)
+    deadline, delay_seconds = world.now + timeout, get_hang_detection_delay(job)
     diagnosis_at = world.now + DIAGNOSIS_SECONDS
     while not is_done():
+        if world.now > deadline and delay_seconds:
+            job.delayed_detection_count += 1
+            deadline, delay_seconds = deadline + delay_seconds, 0.0
         if world.now > deadline:
             if recoverability.is_unrecoverable(job):
                 raise UnrecoverableJobError
