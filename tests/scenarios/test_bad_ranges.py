@@ -135,3 +135,10 @@ def test_mass_exits_in_the_last_steps_skip_no_batch(fault, interrupted_step, bat
     runner.run_script("restart-hung-groups 10")
     assert get_status(runner).saved_step == 10
     check_batches_are_contiguous(runner)
+
+
+@pytest.mark.parametrize("batch_count", [50, 300])
+def test_early_range_is_quarantined_within_one_second_per_batch(batch_count):
+    runner = start_scenario(script=f"bad-batches 30:{30 + batch_count} non_finite")
+    runner.run_script(f"sleep {batch_count}")
+    assert len(get_status(runner).quarantined_batches) == batch_count

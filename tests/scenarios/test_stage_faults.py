@@ -3,12 +3,15 @@
 import random
 
 import pytest
+from jobs.known_issues import check_promise, mark_known_issue
 from scenarios.test_runs import ProgramRunner
 
 SEED_COUNT = 12
 GROUPS = range(3)
 STAGES = ("stopped", "completed", "last")
 FINAL_STEPS = (1000, 90, 300)
+SHORT_FINAL_STEPS = (1000, 90, 120)
+MISSED_END_SEEDS = (0, 4, 8, 127)
 STOP_STEP = 20
 FAULT_SECONDS, TIMEOUT_SECONDS, POLL_SECONDS = 30, 300, 0.25
 
@@ -16,7 +19,8 @@ FAULT_SECONDS, TIMEOUT_SECONDS, POLL_SECONDS = 30, 300, 0.25
 class StagedJob:
     """Each group opens its next stage after a close, and its first one after a kill."""
 
-    def __init__(self, seed, monkeypatch):
+    def __init__(self, seed, monkeypatch, final_steps, last_fault_step):
+        self._final_steps, self._last_fault_step = final_steps, last_fault_step
         self.runner, self._random = ProgramRunner(seed, monkeypatch), random.Random(seed)
         self.runner.run_script("job group_count=3 min_replicas=2\nstart A")
         self._stage_indexes = dict.fromkeys(GROUPS, 0)
@@ -25,7 +29,7 @@ class StagedJob:
             self._open_stage(group, 0)
 
     def _open_stage(self, group, index):
-        self._stage_indexes[group], self.runner.job.final_step = index, FINAL_STEPS[index]
+        self._stage_indexes[group], self.runner.job.final_step = index, self._final_steps[index]
         if member := self.runner.job.members[group][0]:
             member.has_exited_cleanly = False
         stages = ",".join(STAGES[: index + 1])
@@ -44,10 +48,9 @@ class StagedJob:
         self.runner.run_script(f"sleep {POLL_SECONDS}")
 
     def inject_fault(self):
-        """The last steps have no fault, since a group that misses them is released without them."""
         if (
             self._random.random() > 0.1
-            or self.runner.job.invariants.saved_step > FINAL_STEPS[1] + 5
+            or self.runner.job.invariants.saved_step > self._last_fault_step
         ):
             return
         if self._random.random() < 0.3:
@@ -57,14 +60,35 @@ class StagedJob:
                 self.runner.run_script(f"kill {group}")
                 self._open_stage(group, 0)
 
+    def run_program(self):
+        for poll_index in range(int(TIMEOUT_SECONDS / POLL_SECONDS)):
+            if len(self.last_steps) == len(GROUPS):
+                break
+            if poll_index * POLL_SECONDS < FAULT_SECONDS:
+                self.inject_fault()
+            self.advance_programs()
+
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_staged_program_survives_random_kills(seed, monkeypatch):
-    job = StagedJob(seed, monkeypatch)
-    for poll_index in range(int(TIMEOUT_SECONDS / POLL_SECONDS)):
-        if len(job.last_steps) == len(GROUPS):
-            break
-        if poll_index * POLL_SECONDS < FAULT_SECONDS:
-            job.inject_fault()
-        job.advance_programs()
+    job = StagedJob(seed, monkeypatch, FINAL_STEPS, last_fault_step=FINAL_STEPS[1] + 5)
+    job.run_program()
     assert job.last_steps == dict.fromkeys(GROUPS, FINAL_STEPS[-1])
+
+
+MISSED_END = mark_known_issue("a group without a launcher restarts after the others have finished")
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(seed, marks=[MISSED_END] if seed in MISSED_END_SEEDS else [])
+        for seed in sorted({*range(SEED_COUNT), *MISSED_END_SEEDS})
+    ],
+)
+def test_short_last_stage_survives_random_kills_until_its_end(seed, monkeypatch):
+    final_step = SHORT_FINAL_STEPS[-1]
+    job = StagedJob(seed, monkeypatch, SHORT_FINAL_STEPS, last_fault_step=final_step)
+    job.run_program()
+    assert len(job.last_steps) >= 2 and set(job.last_steps.values()) == {final_step}
+    check_promise(len(job.last_steps) == len(GROUPS), job.last_steps)
