@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from epochfence.group import steps as group_steps
 from epochfence.group.heal import HealDriver
 from epochfence.protocol.rank_messages import RankPosition
-from epochfence.quorum.epochs import removal, scheduling
+from epochfence.quorum.epochs import boundary, removal, scheduling
 from epochfence.quorum.replication import transfers
 from epochfence.quorum.state import Counter, Group, JobState
 from epochfence.quorum.steps import commit
@@ -120,6 +120,27 @@ def rebuild_epoch_for_transfer() -> None:
         original(state, *arguments)
 
     wrap_function(transfers, "_open_transfer", open_and_rebuild)
+
+
+def change_inputs_without_a_declaration() -> None:
+    def commit_and_change(original: Any, state: JobState, *arguments: Any) -> None:
+        original(state, *arguments)
+        if state.saved_step == 3:
+            state.history.configure_job(replace(state.job, inputs={"undeclared": "1"}))
+            removal.require_epoch_change(state, "the job's inputs changed")
+
+    wrap_function(commit, "_commit_step", commit_and_change)
+
+
+def change_shares_in_every_step() -> None:
+    def alternate_shares(original: Any, state: JobState) -> dict[int, int] | None:
+        if state.epoch is None or not 3 <= state.saved_step <= 9:
+            return None
+        shares = dict.fromkeys(state.schedule.contributors, state.saved_step)
+        return None if state.epoch.schedule.first_step > state.saved_step else shares
+
+    for module in (boundary, scheduling):
+        wrap_function(module, "find_better_shares", alternate_shares)
 
 
 def skip_stripes() -> None:

@@ -11,6 +11,7 @@ from epochfence.testing.checker import check_history
 from epochfence.testing.cluster import Cluster
 
 SCRIPT = str(Path(__file__).with_name("defective_process.py"))
+SERVICE_OPTIONS_BY_DEFECT = {"change_shares_in_every_step": {"batches_per_step": 6}}
 
 
 def run_steps(cluster: Cluster) -> None:
@@ -39,6 +40,8 @@ def wait_for_unhealed_admission(cluster: Cluster) -> None:
         ("admit_without_checksum_match", wait_for_unhealed_admission, "P2", "entered epoch"),
         ("start_epoch_with_open_transfer", replace_last_group, "P4", "was open"),
         ("rebuild_epoch_for_transfer", replace_last_group, "P6", "with the same processes"),
+        ("change_inputs_without_a_declaration", run_steps, "P6", "inputs changed"),
+        ("change_shares_in_every_step", run_steps, "P6", "speeds differ"),
         ("skip_stripes", run_steps, "P7", "did not sync stripe"),
         ("skip_batch", run_steps, "P8", "skips"),
         ("drop_rejected_batch", run_steps, "P8", "skips 1 batches"),
@@ -53,7 +56,7 @@ def test_defect_is_reported(
         workload=WORKLOAD,
         command=[sys.executable, SCRIPT, defect, "worker"],
         service_command=[sys.executable, SCRIPT, defect, "serve"],
-        service_options=SERVICE_OPTIONS,
+        service_options=SERVICE_OPTIONS | SERVICE_OPTIONS_BY_DEFECT.get(defect, {}),
         environment={"EPOCHFENCE_HEAL_RATE_LIMIT": "2000000"},
     ) as cluster:
         cluster.start_all()

@@ -1,6 +1,7 @@
 """Breaks each rule in a copy of one real history, and expects exactly that promise to fail."""
 
 import copy
+import itertools
 import json
 import subprocess
 import sys
@@ -25,10 +26,13 @@ from checker.recorded_runs import (
 )
 
 from epochfence.errors import ConfigurationError
+from epochfence.protocol.stream_affinity import order_offsets
 from epochfence.testing.checker import check_history
+from epochfence.testing.checker.stream_order import order_batches
 
 Edit = Callable[[History], None]
 EDITS: list[tuple[str, str, Edit]] = []
+FOLLOWER_COMMIT_TEXT = "was told that epoch"
 
 
 def breaks_promise(promise: str, expected_text: str) -> Callable[[Edit], Edit]:
@@ -75,13 +79,13 @@ def change_announced_checksum(history: History) -> None:
     get_event(history, FOLLOWER, "saved", None)["body"]["checksum"] = WRONG_CHECKSUM
 
 
-@breaks_promise("P1", " saved step ")
+@breaks_promise("P1", FOLLOWER_COMMIT_TEXT)
 def change_update_checksum_of_follower_commit(history: History) -> None:
     command = get_event(history, FOLLOWER, "command", "Promote", -1)["body"]
     command["value"]["update_checksums"][-1] = WRONG_CHECKSUM
 
 
-@breaks_promise("P1", " saved step ")
+@breaks_promise("P1", FOLLOWER_COMMIT_TEXT)
 def change_state_checksum_of_follower_commit(history: History) -> None:
     command = get_event(history, FOLLOWER, "command", "Promote", -1)["body"]
     command["value"]["checksums"][-1] = WRONG_CHECKSUM
@@ -276,6 +280,11 @@ def acknowledge_other_batch(history: History) -> None:
     get_event(history, LEADER, "sent", "Acknowledge")["body"]["acknowledgement"]["batch_index"] = 0
 
 
+@breaks_promise("P8", "with the list_digest of other batches")
+def acknowledge_further_batches(history: History) -> None:
+    get_event(history, LEADER, "sent", "Acknowledge")["body"]["acknowledgement"]["list_digest"] = 1
+
+
 @breaks_promise("P8", "name different batches")
 def announce_other_batch(history: History) -> None:
     body = get_event(history, LEADER, "saved", None)["body"]
@@ -467,6 +476,11 @@ def test_unknown_tags_and_fields_are_ignored(history, tmp_path):
 def test_edit_violates_exactly_one_promise(
     history: History, tmp_path: Path, promise: str, text: str, edit: Edit
 ) -> None:
+    if text == FOLLOWER_COMMIT_TEXT:
+        command = get_event(history, FOLLOWER, "command", "Promote", -1)["body"]
+        # Older versions send a follower the checksums of both ranks.
+        if len([*filter(None, command["value"]["checksums"])]) == 2:
+            text = f"step {command['value']['step']} was saved with different results"
     edit(history)
     violations = check_history(history.write_files(tmp_path)).violations
     assert {violation.promise for violation in violations} == {promise}, violations
@@ -533,3 +547,10 @@ def test_command_exit_codes(history: History, recorded_directory: Path, tmp_path
     failed = run_check(history.write_files(tmp_path), "--json")
     assert failed.returncode == 1
     assert [violation["promise"] for violation in json.loads(failed.stdout)["violations"]] == ["P6"]
+
+
+@pytest.mark.parametrize("stream_count", [1, 2, 7, 12, 16, 57, 89])
+def test_checker_orders_streams_like_the_service(stream_count):
+    for count, first in itertools.product(range(1, 40), range(stream_count + 1)):
+        expected = [first + offset for offset in order_offsets(stream_count, count, first)]
+        assert order_batches(list(range(first, first + count)), stream_count) == expected

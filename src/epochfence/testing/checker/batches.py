@@ -2,16 +2,17 @@
 
 import heapq
 import sys
+import zlib
 from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass
 from itertools import chain, islice
 from typing import NamedTuple
 
-from epochfence.protocol.stream_affinity import order_offsets
 from epochfence.testing.checker.completeness import is_loss_explained
 from epochfence.testing.checker.evidence import Epoch, Evidence, ReportedBatches
 from epochfence.testing.checker.messages import Schedule
+from epochfence.testing.checker.stream_order import order_batches
 
 Batches = dict[int, tuple[int, ...]]
 MAX_LISTED_BATCHES = 8
@@ -91,7 +92,7 @@ def _assign_batches(schedules: list[Schedule], step: int) -> Batches:
     offset = max(0, start - len(schedule.returned))
     indexes = [*returned, *_list_fresh(schedule, offset, count - len(returned))]
     if schedule.stream_count and indexes:
-        indexes = [indexes[i] for i in order_offsets(schedule.stream_count, count, indexes[0])]
+        indexes = order_batches(indexes, schedule.stream_count)
     pool = iter(indexes)
     lengths = zip(schedule.contributors, _list_lengths(schedule, count), strict=False)
     return {group: tuple(sorted(islice(pool, length))) for group, length in lengths if length}
@@ -207,13 +208,18 @@ def _check_contribution(evidence: Evidence, assignment: _Assignment, group: int)
     if group not in epoch.groups:
         return
     acknowledged = {
-        sent.batch_index
+        (sent.batch_index, sent.list_digest)
         for leader in evidence.find_participants(epoch, group, 0)
         for sent in leader.acknowledgements.get(key, ())
     }
-    # An acknowledgement names the lowest batch of a list.
+    # An acknowledgement has the lowest batch of a list, and a digest if the list has several.
+    lowest = expected[0] if expected else None
+    expected_digest = zlib.crc32(repr(expected).encode()) if expected and expected[1:] else 0
+    if any(index == lowest and digest != expected_digest for index, digest in acknowledged):
+        text = f"group {group} acknowledged step {step} with the list_digest of other batches"
+        evidence.add_violation("P8", f"{text} than {_format_list(expected)}")
     lists: set[tuple[int, ...]]
-    lists = {() if i is None else (i,) for i in acknowledged - {expected[0] if expected else None}}
+    lists = {() if index is None else (index,) for index, _ in acknowledged if index != lowest}
     lists |= {
         application.gradient.batch_indexes if application.gradient else ()
         for rank in range(epoch.group_size)

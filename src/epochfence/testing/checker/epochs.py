@@ -9,6 +9,9 @@ from epochfence.testing.checker.evidence import Epoch, Evidence
 from epochfence.testing.checker.faults import SERVICE
 from epochfence.testing.checker.messages import TRANSFER_FENCE_PROTOCOL, Exit, Value
 
+MIN_REBALANCE_INTERVAL_STEPS = 8
+"""The service compares the groups' speeds once in this many steps."""
+
 
 def check_epochs(evidence: Evidence) -> None:
     for number, epoch in sorted(evidence.epochs.items()):
@@ -87,8 +90,37 @@ def _check_transfer_ends(evidence: Evidence) -> None:
             evidence.add_absence("P4", text)
 
 
+def _has_new_declared_inputs(evidence: Evidence, previous: Epoch, epoch: Epoch) -> bool:
+    """Return whether the inputs changed, and a leader has declared each addition or override."""
+    old, new = previous.record.job.inputs, epoch.record.job.inputs
+    return (
+        old != new
+        and old.keys() <= new.keys()
+        and all(
+            item in (evidence.overriding_inputs if item[0] in old else evidence.declared_inputs)
+            for item in new.items() - old.items()
+        )
+    )
+
+
+def _find_rebalancing_epochs(evidence: Evidence) -> set[int]:
+    """Return the epochs with new shares, except those that closely follow other new shares."""
+    numbers, last_step = set(), None
+    for (_, previous), (number, epoch) in pairwise(sorted(evidence.epochs.items())):
+        old, new = previous.record.schedule, epoch.record.schedule
+        is_continued = previous.term == epoch.term and previous.fork == epoch.fork
+        if not is_continued or old.contributors != new.contributors:
+            last_step = None
+        elif old.shares != new.shares:
+            if last_step is None or epoch.first_step >= last_step + MIN_REBALANCE_INTERVAL_STEPS:
+                numbers.add(number)
+            last_step = epoch.first_step
+    return numbers
+
+
 def _check_epoch_changes(evidence: Evidence) -> None:
     """A new epoch needs a reason other than a transfer or a learner."""
+    rebalancing_epochs = _find_rebalancing_epochs(evidence)
     for (_, previous), (_, epoch) in pairwise(sorted(evidence.epochs.items())):
         if (
             previous.groups == epoch.groups
@@ -97,8 +129,8 @@ def _check_epoch_changes(evidence: Evidence) -> None:
             and (previous.group_count, previous.min_replicas)
             == (epoch.group_count, epoch.min_replicas)
             and previous.record.schedule.quarantined == epoch.record.schedule.quarantined
-            and previous.record.schedule.shares == epoch.record.schedule.shares
-            and previous.record.job.inputs == epoch.record.job.inputs
+            and epoch.number not in rebalancing_epochs
+            and not _has_new_declared_inputs(evidence, previous, epoch)
             and previous.record.job.store == epoch.record.job.store
             and epoch.number not in evidence.admitting_epochs
             and previous.number not in evidence.faulted_epochs

@@ -41,6 +41,7 @@ class SentAcknowledgement(msgspec.Struct, gc=False):
     value: Value
     attempt: int
     batch_index: int | None
+    list_digest: int
     term: Term
     time: float
 
@@ -220,6 +221,9 @@ class Evidence:
         self.stale_commits: list[tuple[Member, Value, int, int]] = []
         """A step that a rank adopted, the epoch that saved it, and the rank's newer epoch."""
         self.operations: list[tuple[float, messages.Resize | messages.RollBackJob]] = []
+        self.declared_inputs: set[tuple[str, str]] = set()
+        self.overriding_inputs: set[tuple[str, str]] = set()
+        """The names and values that a leader declared as replacements of the job's."""
         self.logged_epochs: set[int] = set()
         self.directing_terms: dict[Term, float] = {}
         """The terms from which a leader received a directive, with the time of one."""

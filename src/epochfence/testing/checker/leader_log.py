@@ -41,6 +41,10 @@ class LeaderReader:
                 evidence.batch_positions.add((position.batch_count, position.pending_batch_indexes))
                 evidence.inherited_skipped_batches.update(position.skipped_batches)
                 evidence.has_launcher |= message.launcher_id is not None
+            case messages.Declaration():
+                inputs = message.inputs.items()
+                evidence.declared_inputs.update(inputs)
+                evidence.overriding_inputs.update(i for i in inputs if i[0] in message.overrides)
             case messages.Report():
                 self._read_report(message)
             case messages.ReduceFailed():
@@ -64,7 +68,7 @@ class LeaderReader:
         term = self._promised_term if sent.value.step > self._member.committed_step else ()
         value = self._evidence.values.setdefault(sent.value, sent.value)
         self._member.acknowledgements[key].append(
-            SentAcknowledgement(value, sent.attempt, sent.batch_index, term, time)
+            SentAcknowledgement(value, sent.attempt, sent.batch_index, sent.list_digest, term, time)
         )
 
     def _read_report(self, report: messages.Report) -> None:

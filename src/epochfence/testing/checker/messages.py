@@ -138,6 +138,11 @@ class Hello(Record, frozen=True):
     batch_position: BatchPosition | None = None
 
 
+class Declaration(Record, frozen=True):
+    inputs: dict[str, str] = msgspec.field(default_factory=dict)
+    overrides: tuple[str, ...] = ()
+
+
 class Progress(Record, frozen=True):
     commit: CommitRecord | None = None
 
@@ -153,6 +158,7 @@ class Acknowledgement(Record, frozen=True):
     epoch: int
     attempt: int
     batch_index: int | None
+    list_digest: int = 0
 
 
 class Acknowledge(Record, frozen=True):
@@ -405,7 +411,7 @@ TRANSFER_FENCE_PROTOCOL = 5
 
 _TAGGED_TYPES: dict[str, tuple[type[Record], ...]] = {
     "log": (TermRecord, CommitRecord, EpochRecord, ScheduleRevision, TransferRecord, TransferFence),
-    "sent": (Hello, Report, Acknowledge, ReduceFailed, GradientRejected),
+    "sent": (Hello, Declaration, Report, Acknowledge, ReduceFailed, GradientRejected),
     "received": (Directive, Exclude, Retain, Propose, Drain, Resize, RollBackJob),
     "command": (
         EnterEpoch, Compute, Reduce, FetchUpdate, CancelReduce, Apply, StoreStep, CommitStep,
