@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from frameworks.script_job import TIMEOUT_SECONDS, ScriptJob, wait_for_file
-from frameworks.test_accelerate_scripts import Training
+from frameworks.test_accelerate_scripts import BEST_EFFORT, Training
 from jobs.known_issues import check_promise, parametrize_trigger
 
 from epochfence.member.settings import load_settings
@@ -33,7 +33,7 @@ def read_file_after_barrier(script, is_in_loop):
         with Path("results").open("a") as file:
             file.write(f"{script.group} {is_main} {Path('output').exists()}\n")
 
-    training = Training(script, step_count=4)
+    training = Training(script, step_count=4, options=BEST_EFFORT)
     accelerator = training.accelerator
     for _ in training.iter_epochs(3):
         training.run_epoch()
@@ -130,7 +130,7 @@ def read_files_during_shrink(script):
             accelerator.set_trigger()
         accelerator.check_trigger()
 
-    training, commands = Training(script, step_count=1000), []
+    training, commands = Training(script, step_count=1000, options=BEST_EFFORT), []
     accelerator = training.accelerator
     for _ in training.iter_epochs(1):
         training.run_epoch(run_after_step=exchange_file)
@@ -150,7 +150,7 @@ def read_file_in_main_process_first(script):
                 path.touch(exist_ok=False)
             results.append(path.exists())
 
-    training, results = Training(script, step_count=2), []
+    training, results = Training(script, step_count=2, options=BEST_EFFORT), []
     accelerator = training.accelerator
     for _ in training.iter_epochs(3):
         training.run_epoch()
@@ -169,7 +169,7 @@ def measure_computations(script, call):
             time.sleep(0 if script.group else 4 * OBSERVATION_SECONDS)
             accelerator.wait_for_everyone() if call == "barrier" else accelerator.is_main_process
 
-    training, settings = Training(script, step_count=3), load_settings()
+    training, settings = Training(script, step_count=3, options=BEST_EFFORT), load_settings()
     accelerator = training.accelerator
     for _ in training.iter_epochs(1):
         training.run_epoch(run_before_step=wait_for_main_process)
@@ -207,7 +207,7 @@ def hang_on_main_process(script, reads_after_hang):
             accelerator.set_trigger()
         accelerator.check_trigger()
 
-    training, steps = Training(script, step_count=100_000), set()
+    training, steps = Training(script, step_count=100_000, options=BEST_EFFORT), set()
     accelerator, hung, continued = training.accelerator, Path("hung"), Path("continued")
     for _ in training.iter_epochs(1):
         training.run_epoch(hang_once, record_step)

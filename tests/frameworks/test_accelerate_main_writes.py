@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 import torch
 from frameworks.script_job import ScriptJob, wait_for_file
-from frameworks.test_accelerate_scripts import Training, wait_for_start
+from frameworks.test_accelerate_scripts import BEST_EFFORT, Training, wait_for_start
 from safetensors.torch import load_file, save_file
 
 from epochfence import ConfigurationError
@@ -29,7 +29,10 @@ FILE_FORMATS = {
 
 def save_after_pause(script, file_format):
     """Group 0 is paused before its write of step 2, until group 1 has written step 4."""
-    training, (save_state, _) = Training(script, step_count=2), FILE_FORMATS[file_format]
+    training, (save_state, _) = (
+        Training(script, step_count=2, options=BEST_EFFORT),
+        FILE_FORMATS[file_format],
+    )
     Path(f"pid-{script.group}").write_text(str(os.getpid()))
     wait_for_start(script)
     for _ in training.iter_epochs(3):
@@ -58,7 +61,7 @@ def test_late_write_does_not_replace_the_file_of_a_later_step(tmp_path, file_for
 
 def write_report_across_pause(script):
     """Group 0 is paused with the open file of step 2, until group 1 has written step 4."""
-    training = Training(script, step_count=2)
+    training = Training(script, step_count=2, options=BEST_EFFORT)
     Path(f"pid-{script.group}").write_text(str(os.getpid()))
     wait_for_start(script)
     for _ in training.iter_epochs(3):

@@ -134,6 +134,8 @@ def exit_in_loop(script, statement, has_block):
             training.accelerator.wait_for_everyone()
             if statement == "break":
                 break
+            if statement == "raise":
+                raise SystemExit(0)
             if statement == "alias":
                 exit_process(0)
             sys.exit(0 if statement == "exit" else 1)
@@ -146,7 +148,6 @@ def exit_in_loop(script, statement, has_block):
     [
         ("break", False, 1),
         ("exit", True, 1),
-        ("alias", True, 1),
         ("failure", True, 0),
         ("exit", False, 0),
         ("failure", False, 0),
@@ -159,6 +160,14 @@ def test_exit_with_code_zero_ends_the_run_inside_join_job(
     (has_advice,) = job.run_groups(statement=statement, has_block=has_block)
     assert has_advice == (not has_block and statement != "break")
     assert ScriptJob(tmp_path, count_ended_runs).run_groups() == [run_count]
+
+
+@pytest.mark.parametrize("statement", ["exit", "alias", "raise"])
+@parametrize_trigger("has_block", True, False, "neither a generator nor atexit sees the exit code")
+def test_exit_with_code_zero_ends_the_run(tmp_path, statement, has_block):
+    ScriptJob(tmp_path, exit_in_loop).run_groups(statement=statement, has_block=has_block)
+    (run_count,) = ScriptJob(tmp_path, count_ended_runs).run_groups()
+    check_promise(run_count == 1, run_count)
 
 
 def leave_block(script, exit_code):

@@ -19,13 +19,15 @@ from tqdm import tqdm
 from epochfence import ConfigurationError
 from epochfence.accelerate import Accelerator
 
+BEST_EFFORT = {"best_effort_main_process": True}
+
 
 class Training:
     def __init__(self, script, step_count=10, optimizer_count=1, options=None, **keywords):
         if script.group is None:
             self.accelerator = accelerate.Accelerator(cpu=True, **keywords)
         else:
-            options = {"best_effort_main_process": True} | script.options | (options or {})
+            options = script.options | (options or {})
             self.accelerator = Accelerator(cpu=True, epochfence=options, **keywords)
         self.iter_epochs = getattr(self.accelerator, "iter_epochs", range)
         self.model = torch.nn.Linear(1, 1, bias=optimizer_count > 1)
@@ -273,7 +275,7 @@ def test_buffer_update_after_an_undone_step_is_discarded(tmp_path):
 
 
 def find_main_process(script):
-    training, results = Training(script), []
+    training, results = Training(script, options=BEST_EFFORT), []
     accelerator = training.accelerator
     accelerator.register_save_state_pre_hook(lambda *_: results.append(accelerator.is_main_process))
     for _ in training.iter_epochs(1):
@@ -605,7 +607,7 @@ def test_group_that_jumps_to_the_last_step_runs_its_epilogue(tmp_path, last_step
 
 
 def read_output_of_main_process(script):
-    training, results = Training(script, step_count=2), []
+    training, results = Training(script, step_count=2, options=BEST_EFFORT), []
     accelerator = training.accelerator
 
     @accelerator.on_main_process
@@ -637,7 +639,7 @@ def test_wait_for_everyone_follows_the_write_of_the_main_process(tmp_path):
 
 def pause_main_process(script):
     """Group 0 is paused from the end of step 2 until group 1 has written step 4."""
-    training = Training(script, step_count=2)
+    training = Training(script, step_count=2, options=BEST_EFFORT)
     accelerator = training.accelerator
     Path(f"pid-{script.group}").write_text(str(os.getpid()))
     wait_for_start(script)

@@ -6,14 +6,14 @@ from pathlib import Path
 
 import pytest
 from frameworks.script_job import ScriptJob, wait_for_file
-from frameworks.test_accelerate_scripts import Training, wait_for_start
+from frameworks.test_accelerate_scripts import BEST_EFFORT, Training, wait_for_start
 from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
 
 from epochfence import ConfigurationError
 
 
 def read_main_process(script):
-    training = Training(script, step_count=2, options={"best_effort_main_process": False})
+    training = Training(script, step_count=2)
     accelerator = training.accelerator
     assert accelerator.is_main_process
     for epoch in training.iter_epochs(2):
@@ -48,7 +48,7 @@ def test_output_of_the_main_process_survives_its_loss(tmp_path, is_lost):
 
 def pause_main_process(script):
     """Group 0 is paused from the end of step 2 until group 1 has written step 4."""
-    training = Training(script, step_count=2)
+    training = Training(script, step_count=2, options=BEST_EFFORT)
     accelerator = training.accelerator
     Path(f"pid-{script.group}").write_text(str(os.getpid()))
     wait_for_start(script)

@@ -4,7 +4,7 @@ import json
 import threading
 import time
 from contextlib import suppress
-from functools import cached_property
+from functools import cached_property, partial
 
 import numpy as np
 import pytest
@@ -368,6 +368,41 @@ def test_second_resume_tells_noise_from_a_generator_that_is_seeded_once(
         job.wait_for_event("compute", time.time(), is_warmup=False)
         job.wait_for_more_steps()
         job.kill(*members)
+
+
+@pytest.mark.parametrize("group_size", [1, 2])
+def test_noisy_program_of_two_groups_resumes(start_job, group_size):
+    """Each group needs one restart, as its launcher would perform it, and none in later resumes."""
+    job = start_job(ScaledTrainer, source="noise", group_count=2, group_size=group_size)
+    saved_step, members = job.wait_for_more_steps().saved_step, job.get_all_members()
+    restarted_groups = []
+
+    def start_group(group):
+        for member in job.get_members(group):
+            job.start(member)
+            member.is_exit_expected = True
+
+    def has_resumed(start_time):
+        for group in job.all_groups:
+            if not any(member.is_running for member in job.get_members(group)):
+                assert group not in restarted_groups, job.get_members(group)[0].read_log()
+                assert "RestartRequiredError" in job.get_members(group)[0].read_log()
+                restarted_groups.append(group)
+                start_group(group)
+        # The first step may be an adopted one, which needs no computation.
+        return all(len(job.get_events("saved", start_time, group=g, rank=0)) > 2 for g in (0, 1))
+
+    for _ in range(2):
+        job.kill(*members)
+        start_time = time.time()
+        for group in job.all_groups:
+            start_group(group)
+        wait_for_result(partial(has_resumed, start_time), "saved steps of both groups")
+        assert job.wait_for_groups([0, 1]).saved_step >= saved_step
+        saved_step = job.wait_for_more_steps().saved_step
+        for group in job.all_groups:
+            warmups = job.get_events("compute", start_time, group=group, is_warmup=True)
+            assert warmups and all(each.state_index == each.index - 1 for each in warmups)
 
 
 def test_noisy_program_restarts_once_although_the_contributor_count_has_changed(start_job):

@@ -16,6 +16,7 @@ from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from torch.utils.data import TensorDataset
 
+from epochfence.rank.state_worker import StateWorker
 from epochfence.torch import DiLoCo
 
 STEP_COUNT, SYNC_EVERY, BATCH_SIZE, SAMPLE_COUNT = 9, 8, 4, 1 << 16
@@ -59,7 +60,27 @@ def count_received_bytes():
     return byte_count
 
 
-def train_member(directory, fragment_count, width, has_norm, has_faults):
+def inject_wrong_result(directory, step_index):
+    """That step's update is applied twice, and is undone only after group 0 has saved it."""
+    apply_update, restore_state = StateWorker._apply_timed, StateWorker._restore_state
+    path = directory / "records-0-0.jsonl"
+
+    def restore_late(state_worker, effect):
+        while f'"step": {step_index}, "batches"' not in path.read_text():
+            time.sleep(0.01)
+        restore_state(state_worker, effect)
+
+    def apply_twice(state_worker, update, link):
+        if link.step == step_index:
+            StateWorker._apply_timed, StateWorker._restore_state = apply_update, restore_late
+            apply_update(state_worker, update, link)
+        return apply_update(state_worker, update, link)
+
+    StateWorker._apply_timed = apply_twice
+
+
+def train_member(directory, fragment_count, width, has_norm, has_faults, diverged_step=None):
+    """With `diverged_step`, the only fault is a wrong result of that step on group 2."""
     from job_records import Recorder
 
     recorder, model = Recorder(directory), create_model(width, has_norm)
@@ -73,6 +94,8 @@ def train_member(directory, fragment_count, width, has_norm, has_faults):
             fully_shard(module, mesh=mesh)
     inner, outer_optimizer = create_optimizers(model)
     healed_count = 0
+    if diverged_step and recorder.group == 2:
+        inject_wrong_result(directory, diverged_step)
 
     def record_saved_step(saved):
         recorder.record_saved_step(saved)
@@ -113,6 +136,11 @@ def train_member(directory, fragment_count, width, has_norm, has_faults):
             if not has_faults:
                 continue
             time.sleep(0.05)
+            if diverged_step:
+                healed_count += recorder.group == 2 and outer.index > diverged_step + 1
+                if healed_count == 6:
+                    diloco.replica.request_stop()
+                continue
             if is_nan_pending and outer.index >= 3:  # Outside the synchronized fragment.
                 is_nan_pending = False
                 model[outer.index % 4][0].bias.data.fill_(torch.nan)

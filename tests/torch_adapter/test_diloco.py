@@ -7,6 +7,7 @@ import sys
 
 import pytest
 import torch
+from jobs.known_issues import check_promise, parametrize_trigger
 from jobs.support import read_json_lines
 from torch import nn
 from torch.optim import SGD, AdamW
@@ -22,9 +23,10 @@ from epochfence.torch.diloco.partition import partition_parameters
 TIMEOUT_SECONDS = 180
 
 
-def create_cluster(directory, group_count=3, group_size=1, **options):
+def create_cluster(directory, group_count=3, group_size=1, service_options=None, **options):
     command = [sys.executable, worker.__file__, str(directory), json.dumps(options)]
-    return Cluster(directory, group_count=group_count, group_size=group_size, command=command)
+    sizes = {"group_count": group_count, "group_size": group_size}
+    return Cluster(directory, command=command, service_options=service_options or {}, **sizes)
 
 
 def wait_for_success(cluster, members):
@@ -131,6 +133,28 @@ def test_survives_a_nan_a_kill_and_a_heal_onto_an_empty_disk(tmp_path, fragment_
     steps = read_steps(tmp_path, group_size)
     assert len({r["pid"] for records in steps for r in records if r["group"] == 2}) == 2
     assert_plain_result(tmp_path, steps, **options)
+
+
+@parametrize_trigger("keeps_step", False, True, "a group that misses a step restores its optimizer")
+def test_removed_contributor_keeps_the_inner_step_of_its_saved_batches(tmp_path, keeps_step):
+    """Group 2 contributes to step 4, and is removed for its checksum before that step is saved."""
+    options = {"fragment_count": 1, "width": 8, "has_norm": False}
+    timeouts = {"heartbeat_timeout": 30, "link_timeout": 30}  # No other removal may occur.
+    with create_cluster(
+        tmp_path, 3, 1, timeouts, has_faults=True, diverged_step=4, **options
+    ) as cluster:
+        cluster.start_all()
+        wait_for_success(cluster, cluster.get_members(0, 1, 2))
+    steps = read_steps(tmp_path, 1)
+    assert [record["group"] for record in steps[3] if not record["is_announced"]] == [2]
+    if keeps_step:
+        steps = [[record | {"is_announced": True} for record in records] for records in steps]
+    expected, actual = (
+        train_plain_diloco(steps, **options)[-1],
+        torch.load(tmp_path / "final-0-0.pt"),
+    )
+    difference = max(float((actual[name] - expected[name]).abs().max()) for name in expected)
+    check_promise(difference <= 1e-9, difference)
 
 
 def measure_step_bytes(directory, fragment_count):
