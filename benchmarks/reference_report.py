@@ -22,12 +22,12 @@ from reference_schedule import (
 
 from epochfence.state.memory import get_thread_limit
 from epochfence.testing.checker import CheckReport, check_history
+from epochfence.testing.checker.files import CHAOS_FILE_NAME
 from epochfence.testing.workload import WorkloadSettings, read_workload_file
 
 Figures = dict[str, object]
 Interval = tuple[float, float]
-CLOCK_TOLERANCE_SECONDS = 0.1
-"""Each machine derives the times of the crashes from its own request to the service."""
+KillTimes = dict[int, list[float]]
 MAX_LISTED_ITEMS = 10
 NEARBY_STEP_COUNT = 8
 SERVICE_RESTART_SECONDS = 20.0
@@ -77,14 +77,23 @@ def compute_ideals(
     }
 
 
-def has_crashed(plan: Plan, group: int, interval: Interval) -> bool:
-    start, end = interval[0], interval[1] + CLOCK_TOLERANCE_SECONDS
-    times = [crash.time for crash in plan.crashes if group in crash.groups]
-    times += (span[0] for _, span in plan.list_power_losses())
-    return any(start <= time <= end for time in times)
+def read_kill_times(directory: Path) -> KillTimes:
+    """Return by group when the fault logs record the kill of one of its processes."""
+    kill_times: KillTimes = {}
+    for path in directory.rglob(CHAOS_FILE_NAME):
+        for event in msgspec.json.Decoder().decode_lines(path.read_bytes()):
+            if event["kind"] == "fault" and event["body"]["name"] == "kill":
+                for group in (each for each in event["body"]["targets"] if isinstance(each, int)):
+                    kill_times.setdefault(group, []).append(event["time"])
+    return kill_times
 
 
-def measure_disturbances(report: CheckReport, plan: Plan) -> Figures:
+def has_crashed(kill_times: KillTimes, group: int, interval: Interval) -> bool:
+    """A kill is recorded before its SIGKILL, so no tolerance is needed."""
+    return any(interval[0] <= time <= interval[1] for time in kill_times.get(group, ()))
+
+
+def measure_disturbances(report: CheckReport, plan: Plan, kill_times: KillTimes) -> Figures:
     """Count the removals and the transfer aborts of groups that did not crash."""
     removals: list[str] = []
     admitted_at: dict[int, float] = {}
@@ -93,13 +102,13 @@ def measure_disturbances(report: CheckReport, plan: Plan) -> Figures:
         removals += [
             f"group {group} in epoch {epoch.number}: {epoch.cause}"
             for group in admitted_at.keys() - set(epoch.groups)
-            if not has_crashed(plan, group, (admitted_at[group], epoch.time))
+            if not has_crashed(kill_times, group, (admitted_at[group], epoch.time))
         ]
     aborts = Counter(
         re.sub(r"\d+", "N", t.reason)
         for t in report.transfers
         if t.ended_at and t.ended_at > plan.start_time and t.state != "completed"
-        if not has_crashed(plan, t.group, (t.opened_at, t.ended_at))
+        if not has_crashed(kill_times, t.group, (t.opened_at, t.ended_at))
     )
     restart_steps = (
         select_steps(report, [(time, time + SERVICE_RESTART_SECONDS)])
@@ -230,5 +239,6 @@ def create_report(directory: Path) -> Figures:
     }
     if plan_path := next(directory.rglob(PLAN_FILE_NAME), None):
         plan = msgspec.json.decode(plan_path.read_bytes(), type=Plan)
-        figures |= measure_disturbances(report, plan) | measure_phases(directory, report, plan)
+        figures |= measure_disturbances(report, plan, read_kill_times(directory))
+        figures |= measure_phases(directory, report, plan)
     return figures

@@ -2,6 +2,7 @@
 
 import json
 import sys
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -53,3 +54,24 @@ def test_timeline_names_the_slow_machine(tmp_path, monkeypatch):
     }
     assert list(timeline["tail"]["machines"]) == ["machine-2"]
     assert timeline["tail"]["excess_seconds"]["computation"] == 3
+
+
+@pytest.mark.parametrize(("kill_time", "removal_count"), [(9.99, 0), (10.01, 1), (None, 1)])
+def test_only_a_recorded_kill_explains_a_removal(tmp_path, monkeypatch, kill_time, removal_count):
+    monkeypatch.setattr(sys, "path", [str(REPOSITORY / "benchmarks"), *sys.path])
+    from reference_report import measure_disturbances, read_kill_times
+    from reference_schedule import Plan
+
+    kills = [(5.0, "service-0"), (5.0, 0), *([(kill_time, 1)] if kill_time else [])]
+    events = [
+        {"time": time, "kind": "fault", "body": {"name": "kill", "targets": [target]}}
+        for time, target in kills
+    ]
+    (tmp_path / "chaos.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(events))
+    epochs = [
+        SimpleNamespace(number=1, time=0.0, groups=(0, 1), cause=""),
+        SimpleNamespace(number=2, time=10.0, groups=(0,), cause=""),
+    ]
+    report, plan = SimpleNamespace(epochs=epochs, transfers=[]), Plan(0, [], [], [], 1, None, None)
+    figures = measure_disturbances(report, plan, read_kill_times(tmp_path))
+    assert figures["healthy_removal_count"] == removal_count

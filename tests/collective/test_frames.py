@@ -20,6 +20,7 @@ from epochfence.collective.frames import (
     MAX_PAYLOAD_BYTES,
     Header,
     Kind,
+    OperationKey,
     decode_header,
     encode_header,
     hash_text,
@@ -31,13 +32,16 @@ from epochfence.transport.stream import send_bytes
 
 EPOCH, STEP, ATTEMPT = 5, 7, 2
 HELLO = Header(Kind.HELLO, 0, 0, hash_text(JOB_ID), EPOCH, 0, 0, block=1)
+CONTROL_KINDS = (Kind.INVENTORY, Kind.READY)
 
 
 class ScriptedPeer:
     """The root of a star: it receives group 1's input and sends it the result."""
 
-    def __init__(self, cluster: Cluster) -> None:
-        self.cluster = cluster
+    def __init__(self, cluster: Cluster, is_resumable: bool) -> None:
+        self.cluster, self._is_resumable = cluster, is_resumable
+        self._control_frame_count = len(CONTROL_KINDS) * is_resumable
+        self._announced_keys: set[OperationKey] = set()
         self.member = cluster.members[1]
         self.socket = self.connect_socket(HELLO)
 
@@ -51,14 +55,32 @@ class ScriptedPeer:
         self.arrays = self.cluster.start_round(Round([0, 1], (size,)), STEP, attempt, [1])
         self.future = self.arrays.futures[1]
 
-    def receive_contribution(self) -> Header:
+    def encode_control_frames(self, header: Header) -> bytes:
+        """Return the INVENTORY and READY that begin a resumable operation, once for each."""
+        is_due = header.job == HELLO.job and header.key >= (EPOCH, ATTEMPT, STEP, 0)
+        if not (self._is_resumable and is_due) or header.key in self._announced_keys:
+            return b""
+        self._announced_keys.add(header.key)
+        header = header._replace(sender=0, block=0, start=0, payload_bytes=1, fragment_bytes=0)
+        header = header._replace(payload_checksum=xxh3_64_intdigest(bytes(1)))
+        return b"".join(
+            encode_header(header._replace(kind=kind, sequence=sequence)) + bytes(1)
+            for sequence, kind in enumerate(CONTROL_KINDS)
+        )
+
+    def receive_frame(self) -> Header:
+        """Return the next header that has a payload."""
         while True:
             header = decode_header(memoryview(receive_exactly(self.socket, HEADER_BYTES)))
-            payload = receive_exactly(self.socket, header.payload_bytes)
-            if payload:
+            if payload := receive_exactly(self.socket, header.payload_bytes):
                 assert xxh3_64_intdigest(payload) == header.payload_checksum
-                self.header = header
                 return header
+
+    def receive_contribution(self) -> Header:
+        while (header := self.receive_frame()).kind in CONTROL_KINDS:
+            send_bytes(self.socket, self.encode_control_frames(header))
+        self.header = header
+        return header
 
     def encode_result(self, payload: bytes | None = None, **changes: Any) -> bytes:
         payload = self.arrays.expected[0].tobytes() if payload is None else payload
@@ -68,7 +90,10 @@ class ScriptedPeer:
             payload_bytes=len(payload),
             payload_checksum=xxh3_64_intdigest(payload),
         )
-        return encode_header(header._replace(**changes)) + payload
+        header = header._replace(**changes)
+        if "sequence" in changes:
+            header = header._replace(sequence=header.sequence + self._control_frame_count)
+        return self.encode_control_frames(header) + encode_header(header) + payload
 
     def check_failure(self) -> None:
         with pytest.raises(CollectiveError) as raised:
@@ -76,13 +101,13 @@ class ScriptedPeer:
         assert raised.value.peers == (0,)
 
 
-@pytest.fixture
-def peer() -> Iterator[ScriptedPeer]:
-    tuning = Tuning(Topology.STAR, 1, frame_bytes=8 << 20, min_resumable_bytes=1 << 30)
+@pytest.fixture(params=[1 << 30, 0], ids=["plain", "resumable"])
+def peer(request: pytest.FixtureRequest) -> Iterator[ScriptedPeer]:
+    tuning = Tuning(Topology.STAR, 1, frame_bytes=8 << 20, min_resumable_bytes=request.param)
     with closing(Cluster([0, 1], tuning)) as cluster:
         cluster.members.pop(0).close()
         cluster.set_epoch(EPOCH)
-        scripted = ScriptedPeer(cluster)
+        scripted = ScriptedPeer(cluster, is_resumable=request.param == 0)
         scripted.start_round()
         scripted.receive_contribution()
         yield scripted
@@ -243,8 +268,9 @@ def test_abort_during_a_frame_stops_writes_to_outputs(peer: ScriptedPeer) -> Non
     wait_until(lambda: not np.isnan(output[0]))
     peer.start_round(ATTEMPT + 1)
     output[:] = 0
-    peer.receive_contribution()
-    send_bytes(peer.socket, frame[2000:] + peer.encode_result())
+    while peer.receive_frame().attempt != ATTEMPT + 1:
+        pass
+    send_bytes(peer.socket, frame[2000:] + peer.encode_result(attempt=ATTEMPT + 1))
     peer.arrays.check_group(1)
     assert not output.any()
 

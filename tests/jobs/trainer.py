@@ -84,6 +84,8 @@ class Trainer:
     def compute_gradients(self, step: Step) -> dict[str, np.ndarray]:
         self.record_event("compute", **asdict(step), state_index=int(self.state["step_index"]))
         self.block_on_flag("compute", step.index)
+        if not step.is_warmup:
+            self.block_on_flag("contribution", step.index)
         time.sleep(self.compute_seconds + self.compile_seconds)
         self.compile_seconds = 0
         gradient = compute_gradient(self.state["weights"], step.batch_index)

@@ -23,6 +23,7 @@ REPOSITORY = Path(__file__).parents[2]
 EPOCHFENCE = (sys.executable, "-m", "epochfence")
 PROGRAM = Path(__file__).with_name("program.py")
 SCHEDULER_PREFIXES = ("SLURM_", "TORCHELASTIC_", "JOB_COMPLETION_INDEX", "OMP_NUM_THREADS")
+WORKSPACE_VARIABLE = "TEST_WORKSPACE_DIRECTORY"
 _open_directories: list[Path] = []
 
 
@@ -34,12 +35,16 @@ def is_alive(pid: int) -> bool:
     """Return whether `pid` is a running process of an open Workspace.
 
     Within a minute of a parallel run, the id is reused by another test's process or by a thread.
+    A process belongs to a Workspace by its inherited environment or by its working directory.
     """
     assert _open_directories, "no Workspace is open"
     with suppress(OSError):
         status = Path(f"/proc/{pid}/status").read_text()
         is_running = f"\nTgid:\t{pid}\n" in status and not re.search(r"\nState:\t[ZX]", status)
-        return is_running and Path(f"/proc/{pid}/cwd").readlink() in _open_directories
+        if is_running and Path(f"/proc/{pid}/cwd").readlink() not in _open_directories:
+            entries = {os.fsencode(f"{WORKSPACE_VARIABLE}={path}") for path in _open_directories}
+            return not entries.isdisjoint(Path(f"/proc/{pid}/environ").read_bytes().split(b"\0"))
+        return is_running
     return False
 
 
@@ -85,6 +90,7 @@ class Workspace:
     ) -> Command:
         variables = {k: v for k, v in os.environ.items() if not k.startswith(SCHEDULER_PREFIXES)}
         variables |= {name: str(value) for name, value in (environment or {}).items()}
+        variables[WORKSPACE_VARIABLE] = str(self.directory.resolve())
         path = self.directory / f"command-{len(self.commands)}"
         with path.with_suffix(".out").open("wb") as out, path.with_suffix(".err").open("wb") as err:
             process = subprocess.Popen(

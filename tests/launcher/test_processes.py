@@ -17,6 +17,13 @@ def test_reused_id_is_no_process_of_the_workspace(workspace):
     assert is_alive(pid) and not is_alive(int(thread_id)) and not is_alive(os.getpid())
 
 
+def test_process_with_another_working_directory_is_alive(workspace):
+    program = "import os, time; os.chdir('/'); print('moved', flush=True); time.sleep(999)"
+    command = workspace.start_program(sys.executable, "-c", program)
+    command.wait_for_matches("moved")
+    assert is_alive(command.process.pid)
+
+
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGKILL])
 def test_signal_leaves_no_process(workspace, number):
     launcher = workspace.start_command(

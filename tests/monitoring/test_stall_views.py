@@ -187,15 +187,13 @@ def crash_repeatedly(create_job):
     job = start_training(create_job(group_count=2))
     (member,) = job.get_members(1)
     # The blocked computation is speculative, and a commit of the step before it resets the count.
-    job.wait_for_step(job.block_trainer("compute", member) - 1)
-    # Each restart must block as a member, not in the calibration before its heal.
-    member.environment["EPOCHFENCE_WARMUP_CHECK"] = "false"
+    job.wait_for_step(job.block_trainer("contribution", member) - 1)
     for _ in range(3):
         epoch = job.require_status().epoch
         job.restart(member)
         job.wait_until(lambda status, epoch=epoch: status.epoch > epoch)
     yield job
-    job.clear_flag("compute", member)
+    job.clear_flag("contribution", member)
 
 
 SCENARIOS = {
