@@ -3,6 +3,7 @@
 import asyncio
 from dataclasses import MISSING, fields
 
+import pytest
 from jobs.known_issues import check_promise, parametrize_trigger
 
 from epochfence.launcher import job
@@ -57,7 +58,7 @@ class OutageClock:
         self._watcher._record_status(status, self._now)
 
 
-@parametrize_trigger("outage_seconds", 50, 70, "the launcher stops an idle service after 60 s")
+@pytest.mark.parametrize("outage_seconds", [50, 70, 180])
 def test_drained_launcher_keeps_its_service_until_the_run_ends(
     tmp_path, monkeypatch, outage_seconds
 ):
@@ -67,7 +68,7 @@ def test_drained_launcher_keeps_its_service_until_the_run_ends(
     monkeypatch.setattr(job, "asyncio", clock)
     with launcher._files:
         asyncio.run(launcher._serve_other_launchers())
-    check_promise(clock.monotonic() >= RUN_END_SECONDS, f"stopped at {clock.monotonic():.0f} s")
+    assert clock.monotonic() >= RUN_END_SECONDS
 
 
 @parametrize_trigger("group_count", 5, 3, "the launcher starts no empty group beyond its --groups")

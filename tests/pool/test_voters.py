@@ -6,12 +6,18 @@ from msgspec.structs import replace
 from epochfence.group.context import CloseSession, Persist, SendToService
 from epochfence.group.session import LeaderIdentity
 from epochfence.group.voter import VoterMachine
+from epochfence.protocol.pool import Cordon
 from epochfence.protocol.records import Address, Term
 from epochfence.protocol.service_messages import ProposalSynced, Propose, Welcome
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.testing.simulator.pool import launcher
 from epochfence.testing.simulator.pool.job import PoolJob
-from epochfence.testing.simulator.pool.runner import cut_power, start_everything, wait_for_groups
+from epochfence.testing.simulator.pool.runner import (
+    cut_power,
+    start_everything,
+    wait_for_groups,
+    wait_until,
+)
 from epochfence.testing.simulator.world import World
 
 
@@ -51,6 +57,36 @@ def test_standby_takes_over_with_a_voter_whose_group_then_returns():
     assert job.invariants.last_epoch.groups == (0, 1)
     start_everything(job, 1.0)
     wait_for_groups(job, 3)
+    assert not job.get_active_service().machine.state.voters.list_connections()
+
+
+@pytest.mark.parametrize("is_log_lost", [False, True])
+@pytest.mark.parametrize("spare_count", [0, 1])
+def test_cordoned_disk_votes_after_a_power_loss(spare_count, is_log_lost):
+    job = create_stopped_job()
+    (cordoned,) = (machine for machine in job.machines if machine.record.position == 4)
+    cordoned.record = replace(cordoned.record, position=None, cordon=Cordon("operator", "a fan"))
+    for _ in range(spare_count):
+        job.add_machine()
+    if is_log_lost:
+        job.service_disks[0].clear()
+    saved_step = job.invariants.saved_step
+    start_everything(job, 1.0)
+    wait_until(job, lambda: job.invariants.saved_step > saved_step + 1, 60, "saved steps")
+    wait_for_groups(job, 2 + spare_count)
+    assert cordoned.record.cordon and cordoned.record.position is None
+
+
+def test_replaced_disk_of_a_cordoned_machine_does_not_vote():
+    job = create_stopped_job()
+    (cordoned,) = (machine for machine in job.machines if machine.record.position == 4)
+    cordoned.record = replace(cordoned.record, position=None, cordon=Cordon("operator", "a fan"))
+    job.add_machine()
+    start_everything(job, 1.0)
+    wait_for_groups(job, 3)
+    for position in (2, 4):
+        job.power_off_machine(next(m for m in job.machines if m.record.position == position))
+    job.world.run_until(job.world.now + 30)
     assert not job.get_active_service().machine.state.voters.list_connections()
 
 

@@ -293,8 +293,6 @@ def run_members(
         if selected_groups or not addresses:
             raise ConfigurationError("--members-per-machine needs --quorum, and excludes --group")
         position = dataclasses.replace(position, count=None, member_count=members_per_machine)
-    if is_pool:  # A scheduler's index only selects the launchers of the listed services.
-        position = dataclasses.replace(position, local_index=None)
     has_service = quorum is None or listen is not None
     # The count of an existing service is not known yet, so any count must pass the checks.
     group_count = groups or (1 if has_service else MAX_JOB_GROUP_COUNT)

@@ -31,11 +31,11 @@ async def wait_for_drain_deadline(
     drain_timeout: float,
     rank_directories: Sequence[Path],
     get_saved_step: Callable[[], int],
-    is_storing: Callable[[], bool] = lambda: False,
+    is_extended: Callable[[], bool] = lambda: False,
 ) -> None:
     """Return after the first period of `drain_timeout` in which no rank wrote to a checkpoint.
 
-    It lasts while `is_storing` returns True. The service bounds that time.
+    It lasts while `is_extended` returns True. The service bounds that time.
     """
 
     async def scan_checkpoints() -> FileVersions:
@@ -48,9 +48,9 @@ async def wait_for_drain_deadline(
     versions = await scan_checkpoints()
     while True:
         await asyncio.sleep(drain_timeout)
-        if is_storing():
-            logger.info("extending the drain, since the last step is being stored")
-            while is_storing():
+        if is_extended():
+            logger.info("extending the drain, since the last step is being stored or computed")
+            while is_extended():
                 await asyncio.sleep(POLL_SECONDS)
             continue
         previous_versions, versions = versions, await scan_checkpoints()

@@ -22,6 +22,8 @@ class FailureKind(Enum):
     """The program does not fit the job."""
     SHARED_MEMORY = auto()
     """This refusal can occur at any step."""
+    DUPLICATE = auto()
+    """Another process runs the same rank."""
 
 
 _KINDS = {
@@ -29,6 +31,7 @@ _KINDS = {
     f"{ConfigurationError.__name__}: {UNSAVED_CHANGE_PREFIX}": FailureKind.UNSAVED_CHANGE,
     f"{ProgramRefusedError.__name__}: {SHARED_MEMORY_PREFIX}": FailureKind.SHARED_MEMORY,
     f"{ProgramRefusedError.__name__}: ": FailureKind.REFUSAL,
+    "duplicate process: ": FailureKind.DUPLICATE,
 }
 
 

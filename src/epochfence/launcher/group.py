@@ -20,7 +20,7 @@ from epochfence.launcher.environment import (
     needs_leader_port,
     reserve_port,
 )
-from epochfence.launcher.failure_kinds import parse_failure_kind
+from epochfence.launcher.failure_kinds import FailureKind, parse_failure_kind
 from epochfence.launcher.output import STDERR, STDOUT, ExceptionRecorder, create_line_writer
 from epochfence.launcher.placement import Assignment
 from epochfence.launcher.policy import (
@@ -39,6 +39,7 @@ from epochfence.launcher.settings import LauncherSettings, PrefixMode, RestartSc
 from epochfence.launcher.voter import GroupVoter
 from epochfence.launcher.watcher import REQUEST_TIMEOUT_SECONDS, StatusWatcher
 from epochfence.protocol.member_settings import get_default_directory, get_rank_directory
+from epochfence.protocol.pool import ProgramPhase
 from epochfence.protocol.records import Address
 from epochfence.protocol.service_messages import CommandResult, Drain
 from epochfence.system.directory_lock import is_directory_locked
@@ -58,6 +59,8 @@ OWN_DRAIN_SECONDS = 0.5
 INCOMPLETE_GROUP_SECONDS = 3.0
 """Ranks that wait for a drained rank get SIGTERM after this time, which exceeds their own drain."""
 UNCAUGHT_EXCEPTION_EXIT_CODE = 1
+DUPLICATE_RETRY_SECONDS = 5.0
+DRAIN_RETRY_SECONDS = 2.0
 NO_REPLICA_WARNING_SECONDS = 60.0
 """A first start may take any time, so only its exit without a Replica is an error."""
 
@@ -91,8 +94,12 @@ class GroupSupervisor:
         self._environment, self._watcher = environment, watcher
         self.group = assignment.group
         self.failures, self._starts = FailureHistory(), StartMonitor()
+        self.local_failures = FailureHistory()
+        """In a pool, this omits the failures that another machine has caused."""
         self.crash_count, self.crash_cause, self.crashed_at = 0, "", 0.0
         """These cover the failures that began on this machine."""
+        self.start_seconds: float | None = None
+        """The longest time from a start of its ranks until the group had connected."""
         self.health = HealthMonitor(settings.silence_timeout)
         self.replicas = ReplicaMonitor()
         self.program_failure = ""
@@ -132,6 +139,10 @@ class GroupSupervisor:
         if self._record_digests is not None:
             os.close(self._record_digests)
 
+    def record_rollback(self) -> None:
+        self.failures.record_rollback()
+        self.local_failures.record_rollback()
+
     def _read_programs(self) -> list[ProgramState]:
         return [file.read_state() for file in self._program_files.values()]
 
@@ -147,6 +158,10 @@ class GroupSupervisor:
     def has_joined_job(self) -> bool:
         """The service may have failed before a status showed the connection."""
         return self.health.has_connected or any(p.is_released for p in self._read_programs())
+
+    @property
+    def _has_reached_job(self) -> bool:
+        return self.has_joined_job or self.has_ended_loop or self.has_closed_replica
 
     @property
     def has_refused_loop(self) -> bool:
@@ -201,7 +216,7 @@ class GroupSupervisor:
         """
         is_retryable = (
             self.is_restartable
-            and not (self._has_successful_rank or self._is_drained)
+            and not (self._has_successful_rank or self.is_drained)
             and self.failures.count_at_saved_step == 1
             and all(
                 each.finished_step is not None and not each.is_stopped
@@ -212,7 +227,7 @@ class GroupSupervisor:
 
     def count_late_ranks(self) -> int:
         """Return the rank count if the program is starting, or has failed before its loop's end."""
-        has_ended = self.has_ended_loop or self._has_successful_rank or self._is_drained
+        has_ended = self.has_ended_loop or self._has_successful_rank or self.is_drained
         is_late = not (has_ended or (self.is_running and self.has_opened_replica))
         return len(self._assignment.ranks) if is_late else 0
 
@@ -220,6 +235,21 @@ class GroupSupervisor:
         """Return each group and rank of this supervisor, unless the whole group is connected."""
         is_connected = self._watcher.get_group_state(self.group) in CONNECTED_STATES
         return [] if is_connected else [(self.group, rank) for rank in self._assignment.ranks]
+
+    def get_program_phase(self) -> ProgramPhase:
+        programs = self._read_programs()
+        has_closed = any(p.closed_replica_count and not p.is_open for p in programs)
+        has_exited = any(
+            p.exited.done() and not p.exited.result() for p in self._processes.values()
+        )
+        if not self.is_running:
+            return "starting"
+        if has_closed or has_exited:
+            return "closed"
+        if all(each == ProgramState() for each in programs):  # A wrapper may hide the files.
+            is_open = self.health.has_connected
+            return "closed" if self.replicas.has_finished else "open" if is_open else "starting"
+        return "open" if all(each.is_open for each in programs) else "starting"
 
     @property
     def is_running(self) -> bool:
@@ -278,9 +308,23 @@ class GroupSupervisor:
         return (has_closed or not self.is_restartable) and not self._has_missed_end
 
     @property
-    def _is_drained(self) -> bool:
+    def _is_drain_confirmed(self) -> bool:
         status = self._watcher.status
         return bool(status and self.group in status.drained_groups and self.health.has_connected)
+
+    @property
+    def _has_signalled_sibling(self) -> bool:
+        """A rank of another launcher has received SIGTERM, and no rank of this one has."""
+        status, programs = self._watcher.status, self._read_programs()
+        if not (self.rendezvous and status and self.group in status.signalled_groups):
+            return False
+        # A wrapper may hide the files.
+        return not any(each.is_signalled or each == ProgramState() for each in programs)
+
+    @property
+    def is_drained(self) -> bool:
+        """Whether a drain has ended this launcher's part of the group for good."""
+        return self._is_drain_confirmed and not self._has_signalled_sibling
 
     def _find_unreleased_rank(self) -> int | None:
         """Return a rank that hangs after its drained leader's exit, which no service detects."""
@@ -326,13 +370,13 @@ class GroupSupervisor:
         if self._watcher.get_group_state(self.group) in CONNECTED_STATES:
             self._log_event(logging.WARNING, "another launcher or process already runs this group")
         while not self._is_stopping:
-            started_at = time.monotonic()
+            started_at, crash_count = time.monotonic(), self.crash_count
             cause = await self._run_ranks() or await self._find_eviction()
             await self._record_repetition()
             self._record_opening()
             if cause and self._is_restart_planned:
                 await self._watcher.refresh_status()
-                if self._is_stopping or self._is_drained:
+                if self._is_stopping or self.is_drained:
                     break
                 self.is_outcome_pending = False
                 cause = "a rollback has returned to an earlier loop"
@@ -355,13 +399,8 @@ class GroupSupervisor:
                 break
             await self._record_failure_position()
             self.is_outcome_pending = False
-            exception = self._describe_exception()
-            backoff = self.failures.record_failure(
-                f"in group {self.group}, {cause}{exception}",
-                time.monotonic() - started_at,
-                self._watcher.saved_step,
-                parse_failure_kind(exception),
-            )
+            has_crashed = self.crash_count > crash_count
+            backoff = self._record_failure(cause, time.monotonic() - started_at, has_crashed)
             if not (self._starts.has_timed_out and self.program_failure):
                 self.program_failure = self.failures.last_cause
             if outcome := self._find_final_outcome(cause):
@@ -369,6 +408,31 @@ class GroupSupervisor:
             self._log_event(logging.WARNING, f"{cause}; restarting in {backoff:g} s")
             await asyncio.sleep(backoff)
         return Outcome.STOPPED
+
+    def _record_failure(self, cause: str, run_seconds: float, has_crashed: bool) -> float:
+        """Return the seconds to wait before the restart."""
+        exception = self._describe_exception()
+        kind, text = parse_failure_kind(exception), f"in group {self.group}, {cause}{exception}"
+        if self._settings.pool and kind is FailureKind.DUPLICATE:
+            # The pool has replaced this machine, whose launcher has yet to reach the service.
+            self.crash_count -= has_crashed
+            self.failures.record_eviction(text)
+            return DUPLICATE_RETRY_SECONDS
+        failure = (text, run_seconds, self._watcher.saved_step, kind)
+        if has_crashed or kind is not FailureKind.OTHER or not self._may_blame_sibling(cause):
+            self.local_failures.record_failure(*failure)
+        return self.failures.record_failure(*failure)
+
+    def _may_blame_sibling(self, cause: str) -> bool:
+        """A pool replaces a faulty machine, for which the group's other launchers must wait.
+
+        Each of them sees a hang of the group, which is the program's if no group is connected.
+        """
+        if not (self._settings.pool and self.rendezvous):
+            return False
+        round_end = self.rendezvous.round_end
+        is_announced = round_end is not None and cause == round_end.reason
+        return is_announced or bool(self._watcher.get_all_states() & CONNECTED_STATES)
 
     @property
     def _is_restart_planned(self) -> bool:
@@ -423,7 +487,9 @@ class GroupSupervisor:
         if not self.replicas.has_finished:
             await self._watcher.refresh_status()
         self._record_replica_state()
-        if self.rendezvous and self.replicas.has_finished:
+        is_signalled = any(each.is_signalled for each in self._read_programs())
+        is_replaceable = is_signalled and not self._watcher.is_job_finished
+        if self.rendezvous and self.replicas.has_finished and not is_replaceable:
             self.rendezvous.announce_finish()
 
     async def _record_failure_position(self) -> None:
@@ -450,7 +516,17 @@ class GroupSupervisor:
             return None
         await watcher.refresh_status()
         has_left = self._has_left or watcher.has_group_left(self.group)
-        if has_left or self._is_finished or watcher.is_surplus(self.group):
+        has_left = has_left and not self._has_signalled_sibling
+        # The run may have ended since the sibling's drain, and the program may have another.
+        has_stopped_sibling = self.rendezvous is not None and self.rendezvous.has_stopped_sibling
+        was_interrupted = (
+            (has_stopped_sibling or self._has_signalled_sibling)
+            and self.is_restartable
+            and all(p.is_released and p.finished_step is None for p in self._read_programs())
+        )
+        if has_left or watcher.is_surplus(self.group):
+            return None
+        if self._is_finished and not was_interrupted:
             return None
         return "its ranks left an unfinished run with those of another launcher"
 
@@ -471,7 +547,7 @@ class GroupSupervisor:
         await self._watcher.refresh_status()
         if self._is_stopping or self._is_finished or self._watcher.is_surplus(self.group):
             return False
-        return bool(rendezvous and rendezvous.has_stopped_sibling) or not self._is_drained
+        return bool(rendezvous and rendezvous.has_stopped_sibling) or not self.is_drained
 
     def _describe_exception(self) -> str:
         """Return a suffix for the cause of the last failure, whose output must be flushed."""
@@ -486,14 +562,14 @@ class GroupSupervisor:
             self._log_event(logging.ERROR, f"{cause}; not restarting, since its state has changed")
             return Outcome.ABANDONED
         # The job may have finished since the drain, but the program has not reached its end.
-        is_drained_early = self._is_drained and any(
+        is_drained_early = self.is_drained and any(
             each.finished_step is None for each in self._read_programs()
         )
         if self.is_failure_final and (self.has_raised or not is_drained_early):
             reason = "its loop was refused" if self.has_refused_loop else "the job has finished"
             self._log_event(logging.WARNING, f"{cause}; not restarting, since {reason}")
             return Outcome.FAILED_AFTER_LEAVING if self._has_left_run else Outcome.MISSED_RUN_END
-        if self._is_drained:
+        if self.is_drained:
             self._log_event(logging.WARNING, f"{cause}; not restarting, since it was drained")
             return Outcome.STOPPED
         # The job may need the stripes of a surplus group that it has accepted.
@@ -507,8 +583,7 @@ class GroupSupervisor:
         if self.failures.lacks_shared_memory:
             self._log_event(logging.ERROR, f"{cause}; not restarting, since /dev/shm is too small")
             return Outcome.ABANDONED
-        failure_count = self.failures.total_count - self.failures.eviction_count
-        if max_restarts is not None and failure_count > max_restarts:
+        if max_restarts is not None and self.local_failures.total_count > max_restarts:
             self._log_event(logging.ERROR, f"{cause}; --max-restarts={max_restarts} is reached")
             return Outcome.ABANDONED
         return None
@@ -659,14 +734,20 @@ class GroupSupervisor:
                         return self._record_crash(cause) if is_crash else cause
             if not running:
                 return round_end.reason if round_end and not is_finished else None
+            if round_end and is_finished and self.is_restartable and not self._has_reached_job:
+                return round_end.reason  # The closing groups would wait for an incomplete group.
             if round_end and not (round_end.is_draining or is_finished):
                 # Drained ranks exit by themselves, and a sibling launcher may only be faster.
                 exit_deadline = min(exit_deadline, time.monotonic() + silence_timeout)
-                is_exiting = self._is_drained or all(p.is_released for p in self._read_programs())
+                programs = self._read_programs()
+                is_exiting = self._is_drain_confirmed or all(p.is_released for p in programs)
                 if not is_exiting or time.monotonic() > exit_deadline:
                     return round_end.reason
             if watcher.requested_at > started_at + STALE_STATUS_SECONDS:
                 state = watcher.get_group_state(self.group)
+                if state in CONNECTED_STATES and not self.health.has_connected:
+                    seconds = watcher.requested_at - started_at
+                    self.start_seconds = max(self.start_seconds or 0.0, seconds)
                 if fault := self.health.find_fault(state, watcher.requested_at):
                     return fault if self._has_remote_ranks else self._record_crash(fault)
                 self._record_replica_state()
@@ -675,7 +756,7 @@ class GroupSupervisor:
                     return f"it did not reconnect within {silence_timeout:g} s"
                 if self.health.has_connected and state == "finished":
                     self._has_left = watcher.has_group_left(self.group)
-                if self._is_drained and (hung_rank := self._find_unreleased_rank()):
+                if self._is_drain_confirmed and (hung_rank := self._find_unreleased_rank()):
                     return f"rank {hung_rank} was still in a step --silence-timeout after its drain"
             if fault := await self._find_start_hang():
                 return fault
@@ -750,6 +831,14 @@ class GroupSupervisor:
             await self._stop_ranks_of_foreign_group()
         else:
             self._signal_ranks(signal.SIGTERM)
+
+    async def request_drain(self) -> None:
+        """Repeat a drain without force until the service has completed it."""
+        while not self.is_drained:
+            if self.is_running and self.health.has_connected:
+                with suppress(RefusedError):
+                    await self._watcher.send_command(Drain(self.group), None)
+            await asyncio.sleep(DRAIN_RETRY_SECONDS)
 
     async def abort_step(self) -> None:
         """Return once the service has released the group on the last saved step, or has refused."""

@@ -6,7 +6,7 @@ import math
 import secrets
 import signal
 import time
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Coroutine
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from typing import Any, NamedTuple
@@ -36,6 +36,7 @@ from epochfence.launcher.settings import LauncherSettings, RestartScope
 from epochfence.launcher.shutdown import wait_for_drains, wait_for_last_step
 from epochfence.launcher.standby import StandbySupervisor
 from epochfence.launcher.stripes import StripeServer
+from epochfence.launcher.tasks import cancel_task, cancel_tasks
 from epochfence.launcher.watcher import StatusWatcher
 from epochfence.protocol.member_settings import get_default_directory
 from epochfence.protocol.records import Address
@@ -64,19 +65,6 @@ MIN_ABORT_TIMEOUT_SECONDS = 5.0
 _WILDCARD_HOSTS = {"0.0.0.0": LOOPBACK_HOST, "::": "::1"}
 
 
-async def cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:
-    """Cancel each task once, so that its cleanup is not interrupted."""
-    tasks = list(tasks)
-    for task in tasks:
-        if not task.cancelling():
-            task.cancel()
-    if tasks:
-        await asyncio.wait(tasks)
-    for task in tasks:
-        if not task.cancelled():
-            task.exception()  # Only the first error is reported.
-
-
 class _Service(NamedTuple):
     """This is the launcher's service or standby, and the function that starts it again."""
 
@@ -103,11 +91,18 @@ class Launcher:
         self._background: list[asyncio.Task[Any]] = []
         self._rendezvous_tasks: list[asyncio.Task[None]] = []
         self._signals: list[int] = []
+        self._is_exiting = False
+        self._environment: dict[str, str] = {}
+        self._job_id: str | None = None
         self._departure_times: dict[int, float] = {}
+        self._late_tasks: set[asyncio.Task[Outcome]] = set()
+        """These were cancelled at the end of a run, and their groups may take part in the next."""
         self._restarted_step: int | None = None
         """The groups were restarted for the checkpoint of this step."""
         self._busy_at = time.monotonic()
         """The last check at which a group could still take part in a run."""
+        self._working_at = time.monotonic()
+        """The last check at which a group was connected, or one of this launcher was running."""
         self._peers_running_at = self._not_waiting_at = self._unfinished_at = time.monotonic()
         self._files = ExitStack()
         self._group_files = self._files.enter_context(ExitStack())
@@ -128,6 +123,7 @@ class Launcher:
             await self._end_signalled_run()
             return 128 + self._signals[0]
         finally:
+            self._is_exiting = True
             with self._files:
                 await self._stop_groups()
                 await cancel_tasks(self._background)
@@ -318,7 +314,7 @@ class Launcher:
         has_moved_groups = is_whole_job and await self._has_moved_groups(exited_at)
         if self._service and (has_moved_groups or not is_whole_job) and await self._has_service():
             serving = self._start_task(self._hand_over_or_serve(self._service))
-            await self._wait_until(lambda: self._check_groups() and serving.done())
+            await self._wait_until(lambda: self._have_groups_ended() and serving.done())
         await self._wait_until(lambda: not watcher.is_storing())
         await cancel_tasks([exporter] if exporter else [])
         if not watcher.is_job_finished and (abandoned := self._find_groups(Outcome.ABANDONED)):
@@ -447,29 +443,34 @@ class Launcher:
     async def _supervise_groups(self, assignments: list[Assignment]) -> None:
         # Added groups get the same thread count, on which the result of an update may depend.
         member_count = self._count_members(assignments)
-        environment = create_job_environment(self._settings, member_count or 1)
-        environment["EPOCHFENCE_RUN_FILE"] = str(self._run_file.path)
-        self._start_groups(assignments, environment)
+        self._environment = create_job_environment(self._settings, member_count or 1)
+        self._environment["EPOCHFENCE_RUN_FILE"] = str(self._run_file.path)
         stripes = StripeServer(self._settings, self._watcher, self._list_idle_members, member_count)
         self._start_task(stripes.serve_stripes())
-        job_id = self._get_status().job_id
+        self._job_id = self._get_status().job_id
+        await self._run_groups(assignments)
 
-        def follow_job() -> bool:
-            nonlocal job_id
-            status = self._get_status()
-            if status.job_id and status.has_epoch and status.job_id != job_id:
-                job_id = status.job_id
-                for group in self._groups if job_id != self._credentials.job_id else ():
-                    group.failures.record_rollback()
-            self._record_releases()
-            if not self._watcher.is_job_finished and (
-                added := self._selection.select_added_groups(status)
-            ):
-                self._watcher.watch_groups(self._selection.selected)
-                self._start_groups(added, environment)
-            return self._check_groups()
+    async def _run_groups(self, assignments: list[Assignment]) -> None:
+        self._start_groups(assignments)
+        await self._wait_until(self._follow_job)
 
-        await self._wait_until(follow_job)
+    def _have_groups_ended(self) -> bool:
+        return self._check_groups()
+
+    def _follow_job(self) -> bool:
+        """Start the groups that the launcher lacks, and return whether all groups have ended."""
+        status = self._get_status()
+        if status.job_id and status.has_epoch and status.job_id != self._job_id:
+            self._job_id = status.job_id
+            for group in self._groups if status.job_id != self._credentials.job_id else ():
+                group.record_rollback()
+        self._record_releases()
+        if not self._watcher.is_job_finished and (
+            added := self._selection.select_added_groups(status)
+        ):
+            self._watcher.watch_groups(self._selection.selected)
+            self._start_groups(added)
+        return self._check_groups()
 
     def _list_idle_members(self) -> list[tuple[int, int]]:
         return [each for group in self._find_active_groups() for each in group.list_idle_members()]
@@ -483,7 +484,7 @@ class Launcher:
             del self._groups[group]
             self._departure_times.pop(group.group, None)
 
-    def _start_groups(self, assignments: list[Assignment], environment: dict[str, str]) -> None:
+    def _start_groups(self, assignments: list[Assignment]) -> None:
         settings = self._settings
         split_groups = {each.group for each in assignments if len(each.ranks) < settings.group_size}
         if settings.restart_scope is RestartScope.RANK:
@@ -497,7 +498,7 @@ class Launcher:
             group = GroupSupervisor(
                 settings,
                 assignment,
-                environment,
+                self._environment,
                 self._watcher,
                 self._launcher_id,
                 has_leader=assignment.group in led_groups,
@@ -521,11 +522,12 @@ class Launcher:
         self._watcher.watch_groups(())
 
     def _find_groups(self, outcome: Outcome) -> list[GroupSupervisor]:
-        return [
-            group
-            for group, task in self._groups.items()
-            if task.done() and not task.cancelled() and task.result() is outcome
-        ]
+        return [group for group, task in self._groups.items() if self._get_outcome(task) is outcome]
+
+    def _get_outcome(self, task: asyncio.Task[Outcome]) -> Outcome | None:
+        if task.cancelled():
+            return Outcome.MISSED_RUN_END if task in self._late_tasks else None
+        return task.result() if task.done() else None
 
     def _find_resumable_groups(self) -> list[GroupSupervisor]:
         """Return the groups that failed at the end of a run, which may not be their last."""
@@ -626,14 +628,22 @@ class Launcher:
             return False
         self._check_rendezvous(active)
         self._check_run_start(active)
-        failures = [group.failures for group in active]
-        if reason := find_crash_loop(failures, watcher.saved_step, is_resuming=watcher.is_resuming):
+        if reason := self._find_crash_loop(active):
             raise CommandError(f"giving up: {reason}", ExitCode.MEMBERS_FAILED)
         abandoned = self._find_groups(Outcome.ABANDONED)
         # A new job starts only once every group has reported.
         if len({group.group for group in abandoned}) > (spare_count if status.has_epoch else 0):
             raise self._create_abandonment_error(abandoned[0])
         return False
+
+    def _find_crash_loop(self, active: list[GroupSupervisor]) -> str | None:
+        """A failure on another machine counts only once no machine of a pool can train."""
+        watcher, now = self._watcher, time.monotonic()
+        if watcher.get_all_states() & CONNECTED_STATES or any(g.is_running for g in active):
+            self._working_at = now
+        is_job_down = now - self._working_at > RELAUNCH_SECONDS
+        failures = [group.failures if is_job_down else group.local_failures for group in active]
+        return find_crash_loop(failures, watcher.saved_step, is_resuming=watcher.is_resuming)
 
     def _cancel_incomplete_groups(self, active: list[GroupSupervisor]) -> None:
         """With --restart-scope rank, a restarted rank would wait for one that has left."""
@@ -643,9 +653,8 @@ class Launcher:
         for group in active:
             is_overdue = now - self._departure_times.get(group.group, now) > LATE_GROUP_SECONDS
             is_restarted = group.failures.total_count and not group.health.has_connected
-            if is_overdue and is_restarted and not self._groups[group].cancelling():
+            if is_overdue and is_restarted and cancel_task(self._groups[group]):
                 logger.info("group %d: stopping, since another of its ranks has left", group.group)
-                self._groups[group].cancel()
 
     def _cancel_late_groups(self, active: list[GroupSupervisor]) -> None:
         """Stop the programs that have not opened a Replica by the end of the run.
@@ -663,12 +672,14 @@ class Launcher:
             timeout = LATE_START_SECONDS
         if now - self._busy_at > timeout:
             for group in active:
-                if not self._groups[group].cancelling():
+                if cancel_task(self._groups[group]):
+                    self._late_tasks.add(self._groups[group])
+                    if group.rendezvous:
+                        group.rendezvous.leave_round()
                     logger.warning(
                         "group %d: stopping, since the job has finished before it connected",
                         group.group,
                     )
-                    self._groups[group].cancel()
 
     def _check_rendezvous(self, active: list[GroupSupervisor]) -> None:
         """Raise CommandError if every group waits for launchers that have exited."""
@@ -774,6 +785,15 @@ class Launcher:
             for group, task in self._groups.items()
         )
 
+    def _may_groups_return(self) -> bool:
+        """Return whether an outage may have interrupted a run that this launcher left in order."""
+        watcher, status = self._watcher, self._get_status()
+        has_ended = status.run_number < status.ended_run_count
+        has_failed = self._find_groups(Outcome.ABANDONED) or self._find_resumable_groups()
+        are_all_drained = watcher.peers.drained_group_count >= status.group_count
+        is_any_lost = not watcher.get_all_states().isdisjoint({"absent", "silent"})
+        return is_any_lost and not (has_ended or has_failed or are_all_drained)
+
     async def _serve_other_launchers(self) -> None:
         """Keep the service until the other groups are gone and their launchers have seen that.
 
@@ -809,9 +829,14 @@ class Launcher:
             has_ended = watcher.is_job_finished and status.run_number < status.ended_run_count
             if has_ended or is_later_run:
                 timeout = LATE_GROUP_SECONDS + watcher.refresh_seconds
+            elif not left_run_count and self._may_groups_return():
+                timeout = max(timeout, self._settings.connect_timeout or math.inf)
             if time.monotonic() - active_at > timeout:
                 return
             await asyncio.sleep(CHECK_SECONDS)
+
+    def _is_drain_extended(self) -> bool:
+        return self._watcher.is_storing()
 
     async def _wait_for_exits(self, tasks: list[asyncio.Task[None]], timeout: float) -> bool:
         """Return False if a group still runs after `timeout`, or once all `tasks` are done."""
@@ -820,7 +845,7 @@ class Launcher:
         directories = [path for group in running for path in group.list_rank_directories()]
         deadline = asyncio.create_task(
             wait_for_drain_deadline(
-                timeout, directories, lambda: watcher.saved_step, watcher.is_storing
+                timeout, directories, lambda: watcher.saved_step, self._is_drain_extended
             )
         )
         try:

@@ -74,14 +74,16 @@ def find_standby_index(
     return index if 1 <= index <= standby_count and not position.local_index else None
 
 
-def assign_groups(groups: Sequence[int], group_count: int, group_size: int) -> list[Assignment]:
-    """Run all ranks of `groups`."""
+def assign_groups(
+    groups: Sequence[int], group_count: int, group_size: int, local_index: int | None = None
+) -> list[Assignment]:
+    """Run all ranks of `groups`, as the launcher with `local_index` on this machine."""
     for group in groups:
         if not 0 <= group < group_count:
             raise ConfigurationError(f"--group={group} is outside 0..{group_count - 1}")
     return [
         Assignment(group, range(group_size), index * group_size)
-        for index, group in enumerate(sorted(set(groups)))
+        for index, group in enumerate(sorted(set(groups)), (local_index or 0) * len(set(groups)))
     ]
 
 

@@ -125,8 +125,6 @@ class ReplicaMonitor:
 @dataclass
 class FailureHistory:
     total_count: int = 0
-    eviction_count: int = 0
-    """This part of `total_count` is not the program's fault, and counts toward no limit."""
     recent_count: int = 0
     """Failures since the last run that lasted STABLE_SECONDS."""
     saved_step: int = 0
@@ -150,8 +148,8 @@ class FailureHistory:
         self.saved_step = self.count_at_saved_step = 0
 
     def record_eviction(self, cause: str) -> None:
+        """Record a restart that is not the program's fault, and counts toward no limit."""
         self.total_count += 1
-        self.eviction_count += 1
         self.last_cause = cause
 
     def record_failure(

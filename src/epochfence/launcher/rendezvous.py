@@ -322,6 +322,7 @@ class RendezvousClient:
     ) -> StartRound:
         """Wait for the group's other launchers. The result has the address that launcher 0 gave."""
         self.round_end, self.has_stopped_sibling = None, False
+        self._starts = asyncio.Queue()  # A cancelled call may have left its round in the queue.
         self._report_state(
             replace(
                 self._state, round_id=None, is_ready=True, master=master, leader_port=leader_port

@@ -36,7 +36,8 @@ class _AddedGroupError(_UnknownGroupError):
 
 def assign_ranks(settings: LauncherSettings, group_count: int) -> list[Assignment]:
     if settings.groups:
-        return assign_groups(settings.groups, group_count, settings.group_size)
+        local_index = settings.position.local_index
+        return assign_groups(settings.groups, group_count, settings.group_size, local_index)
     return assign_members(settings.position, group_count, settings.group_size)
 
 

@@ -1,4 +1,4 @@
-"""Lets rank 0's disk vote while the job stalls and the group waits for another launcher."""
+"""Lets rank 0's disk vote while the job stalls and the group has no processes on its machine."""
 
 import asyncio
 import itertools
@@ -123,7 +123,9 @@ class _VoterShell:
                 _, pending = await asyncio.wait(pending, timeout=DIAL_INTERVAL_SECONDS)
 
 
-def _open_files(stack: ExitStack, directory: Path, digests_path: Path) -> "RecordFiles | None":
+def _open_files(
+    stack: ExitStack, directory: Path, digests_path: Path | None
+) -> "RecordFiles | None":
     if not (directory / "membership").exists():
         return None
     from epochfence.group.record_files import RecordFiles  # They import numpy.
@@ -136,7 +138,12 @@ def _open_files(stack: ExitStack, directory: Path, digests_path: Path) -> "Recor
 
 class GroupVoter:
     def __init__(
-        self, watcher: StatusWatcher, group: int, group_size: int, directory: Path, digests: Path
+        self,
+        watcher: StatusWatcher,
+        group: int,
+        group_size: int,
+        directory: Path,
+        digests: Path | None,
     ) -> None:
         """`directory` is that of rank 0, and `digests` is the memory file of its records."""
         self._watcher, self._group, self._group_size = watcher, group, group_size
@@ -172,6 +179,10 @@ class GroupVoter:
                     logger.warning("group %d: its disk cannot vote: %s", self._group, error)
                 last_error = str(error)
             await loop.run_in_executor(thread, stack.close)
+
+    async def vote_until_cancelled(self) -> None:
+        async with self.vote_in_background():
+            await asyncio.Event().wait()
 
     @asynccontextmanager
     async def vote_in_background(self) -> AsyncIterator[None]:

@@ -103,9 +103,10 @@ class StatusWatcher:
         """Call `runs.count_left_runs` for this job. Return 0 if the disk hangs."""
         if self.status and (job_id := self.status.job_id):
             root = directory or get_default_directory(self.quorum)
-            read = asyncio.to_thread(count_left_runs, root, get_lineage_id(job_id), defaults)
+            lineage_id = get_lineage_id(job_id)
             with suppress(TimeoutError):
-                return await asyncio.wait_for(read, RECORD_READ_TIMEOUT_SECONDS)
+                async with asyncio.timeout(RECORD_READ_TIMEOUT_SECONDS):
+                    return await asyncio.to_thread(count_left_runs, root, lineage_id, defaults)
         return 0
 
     def is_surplus(self, group: int) -> bool:
@@ -238,7 +239,12 @@ class StatusWatcher:
             if answer.group_states.get(group) in ("absent", "silent")
             and group not in answer.stopping_groups
         }
-        return replace(answer, drained_groups=tuple(kept.union(answer.drained_groups)))
+        signalled = kept.intersection(self.status.signalled_groups if self.status else ())
+        return replace(
+            answer,
+            drained_groups=tuple(kept.union(answer.drained_groups)),
+            signalled_groups=tuple(signalled.union(answer.signalled_groups)),
+        )
 
     def _record_status(self, answer: LauncherStatus, requested_at: float) -> None:
         self.locator.known.learn_addresses(map(parse_address, answer.standbys))

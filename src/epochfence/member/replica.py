@@ -422,6 +422,8 @@ class Replica:
         self._send_drain(is_from_signal=False)
 
     def _send_drain(self, *, is_from_signal: bool) -> None:
+        if is_from_signal:
+            self._program.update_state(is_signalled=True)
         self._get_runtime().send_reply(Leave(can_step=True, is_from_signal=is_from_signal))
         self._has_requested_drain = True
 

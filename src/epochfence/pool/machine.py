@@ -18,6 +18,7 @@ from epochfence.pool.standbys import assign_standbys
 from epochfence.pool.table import MachineEvent, MachineTable, Reply
 from epochfence.pool.trials import StragglerTrials
 from epochfence.pool.view import JobView
+from epochfence.pool.votes import find_left_votes
 from epochfence.protocol.pool import (
     NO_EPOCH,
     AssignMachine,
@@ -44,6 +45,8 @@ MOVE_QUIET_SECONDS, MOVE_LIMIT_SECONDS = 3.0, 10.0
 """In a stall, no group is dismantled while machines disappear or return, as around a partition."""
 RETURN_SECONDS, RETURN_LIMIT_SECONDS = 1.5, 10.0
 """When a partition ends, members and launchers reconnect separately, and no vacancy is filled."""
+VOTE_SECONDS = 8.0
+"""An empty disk displaces its group's voter, so a recovery first gets this long to use it."""
 FORGET_SECONDS = 3600.0
 MAX_MACHINE_COUNT = 1 << 17
 
@@ -62,6 +65,8 @@ class PoolMachine:
         self.review_at = math.inf
         self._reviewed_at = self._arrived_at = self._reserved_until = -math.inf
         self._is_cold = False
+        self._votes: dict[str, tuple[int, ...]] = {}
+        self._votes_began_at = -math.inf
         self._closed_since = math.inf
         """Some group has had a closed run since this time."""
         self._changes_began_at = self._changed_at = -math.inf
@@ -264,6 +269,7 @@ class PoolMachine:
                 machine.runs_standby,
                 view.retention,
                 aborts_step=machine.position is None and machine.expired_at is not None,
+                voting_groups=self._votes.get(machine.id, ()),
             )
             previous, sent_at = machine.sent
             is_changed = previous is None or _get_orders(previous) != _get_orders(assignment)
@@ -285,6 +291,16 @@ class PoolMachine:
             return dataclasses.replace(view, closed_groups=frozenset())
         return view
 
+    def _review_votes(self, view: JobView, now: float, *, is_open: bool) -> None:
+        """Without `is_open`, a machine with a newer disk may be booting."""
+        if not self._votes:
+            self._votes_began_at = now
+        self._votes = find_left_votes(self._table, view) if is_open else {}
+
+    def _awaits_votes(self, view: JobView, now: float) -> bool:
+        is_recent = now - self._votes_began_at < VOTE_SECONDS
+        return bool(self._votes) and is_recent and not view.is_recovered
+
     def review_pool(self, view: JobView, now: float) -> None:
         table = self._table
         self._detect_absences(view, now)
@@ -303,7 +319,9 @@ class PoolMachine:
             )
             self._trials.review_stragglers(view, now)
             positions.restore_recorded_positions(table, view, may_fill=is_open)
-            if may_fill := is_open and not self._is_partition_ending(now):
+            self._review_votes(view, now, is_open=is_open)
+            is_waiting = self._is_partition_ending(now) or self._awaits_votes(view, now)
+            if may_fill := is_open and not is_waiting:
                 positions.revoke_surplus_positions(table, view)
                 may_mix_domains = now - self._arrived_at > DOMAIN_WAIT_SECONDS
                 positions.fill_vacancies(
@@ -326,4 +344,5 @@ def _get_orders(assignment: AssignMachine) -> tuple[object, ...]:
         assignment.job_id,
         assignment.cordon,
         assignment.runs_standby,
+        assignment.voting_groups,
     )

@@ -119,6 +119,8 @@ class AssignMachine(Message, frozen=True):
     """A machine with a standby gets the pool's hosts, to which it sends invitations."""
     aborts_step: bool = False
     """The machine has missed its position's deadline, so a step boundary may never come."""
+    voting_groups: tuple[int, ...] = ()
+    """In a stall, the machine votes with the directories of these groups, which it has left."""
 
 
 class CordonMachine(Message, frozen=True):

@@ -63,6 +63,8 @@ class GroupStatus(Record, frozen=True):
     """A `drain` command or a member's SIGTERM has drained it, so no launcher restarts it."""
     was_drained: bool = False
     """`detail` describes a drain."""
+    is_drained_by_signal: bool = False
+    """A member's SIGTERM has requested its drain, which ends only that member's launcher."""
 
 
 class TransferStatus(Record, frozen=True):
@@ -259,6 +261,7 @@ class LauncherStatus(Message, frozen=True, rename={
     "is_resuming": "u", "is_uploading": "up", "launcher_count": "lc",
     "sealed_url": "us", "last_step": "ls", "has_store": "hs",
     "earlier_group_counts": "h", "aggregator": "v", "parent_job_id": "pj",
+    "signalled_groups": "sg",
 }):  # fmt: skip
     """The part of a Status that concerns one launcher. Thousands get it, so its keys are short."""
 
@@ -298,6 +301,8 @@ class LauncherStatus(Message, frozen=True, rename={
     launcher_count: int = 0
     """This many launchers have subscribed. It is 0 unless they lengthen the refresh interval."""
     parent_job_id: str | None = None
+    signalled_groups: tuple[int, ...] = ()
+    """The groups with `is_drained_by_signal`."""
 
 
 def get_refresh_seconds(group_count: int, launcher_count: int = 0) -> float:

@@ -421,6 +421,7 @@ def create_status(state: JobState) -> Status:
                 warning=group.session.heartbeat.warning or slow_groups.get(group.id, ""),
                 is_launcher_stopping=group.run.is_launcher_stopping,
                 is_drain_confirmed=group.run.is_drain_confirmed,
+                is_drained_by_signal=group.run.is_drained_by_signal,
                 was_drained=group.removal_cause is LeaveCause.DRAIN,
             )
             for group in (*state.groups, *map(Group, range(len(state.groups), group_limit)))

@@ -95,6 +95,7 @@ class Subscriptions:
         self._states, drained_count = states, self._drained_count
         self._stopping = {g.group for g in status.group_details if g.is_launcher_stopping}
         self._drained = {g.group for g in status.group_details if g.is_drain_confirmed}
+        self._signalled = {g.group for g in status.group_details if g.is_drained_by_signal}
         self._drained_count = sum(group < status.group_count for group in self._drained)
         self._all_states = frozenset(self._states.values())
         if drained_count != self._drained_count:
@@ -158,6 +159,7 @@ class Subscriptions:
             status.standbys,
             drained_groups=tuple(g for g in states if g in self._drained),
             stopping_groups=tuple(g for g in states if g in self._stopping),
+            signalled_groups=tuple(g for g in states if g in self._signalled),
             run_number=status.run_number,
             ended_run_count=status.ended_run_count,
             first_run_number=status.first_run_number,

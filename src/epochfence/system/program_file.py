@@ -43,6 +43,8 @@ class ProgramState(msgspec.Struct, frozen=True):
     """This is the last run in which a loop that computed a step has ended."""
     is_drained: bool = False
     """The last Replica was drained after its loop, so it raised no MemberReleased."""
+    is_signalled: bool = False
+    """The process has received SIGTERM inside a Replica."""
     extended_until: float = 0.0
     """The end of the current `extend_deadline` block's timeout, in `time.monotonic`."""
     is_released: bool = False

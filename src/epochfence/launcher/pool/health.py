@@ -20,7 +20,8 @@ async def run_health_check(command: str, environment: Mapping[str, str]) -> str 
     try:
         shell = ("/bin/sh", "-c", command)
         async with start_process(shell, environment, record_lines, record_lines) as process:
-            exit_code = await asyncio.wait_for(process.wait_for_exit(), TIMEOUT_SECONDS)
+            async with asyncio.timeout(TIMEOUT_SECONDS):  # `wait_for` may lose a cancellation.
+                exit_code = await process.wait_for_exit()
     except TimeoutError:
         return f"its health check did not end within {TIMEOUT_SECONDS:g} s"
     except (ConfigurationError, OSError, RuntimeError):  # A process or thread limit is reached.

@@ -15,7 +15,7 @@ from epochfence.errors import RefusedError, StorageError
 from epochfence.group.dialer import LocalHostFinder
 from epochfence.launcher.exports import export_while_elected
 from epochfence.launcher.group import CHECK_SECONDS, GroupSupervisor
-from epochfence.launcher.job import Launcher, cancel_tasks
+from epochfence.launcher.job import Launcher
 from epochfence.launcher.placement import Assignment
 from epochfence.launcher.pool.connection import PoolConnection
 from epochfence.launcher.pool.disk import MachineDisk, Member
@@ -25,9 +25,18 @@ from epochfence.launcher.pool.selection import PoolSelection
 from epochfence.launcher.service import create_export_directory
 from epochfence.launcher.settings import LauncherSettings, PoolSettings
 from epochfence.launcher.standby import StandbySupervisor
+from epochfence.launcher.tasks import cancel_task, cancel_tasks
+from epochfence.launcher.voter import GroupVoter
 from epochfence.pool.agent import apply_assignment, is_assignment_stale
 from epochfence.pool.machine import COLD_START_SECONDS
-from epochfence.protocol.pool import AssignMachine, MachineRecord, MachineReport, PoolShape
+from epochfence.protocol.member_settings import get_rank_directory
+from epochfence.protocol.pool import (
+    AssignMachine,
+    MachineRecord,
+    MachineReport,
+    PoolShape,
+    ProgramPhase,
+)
 from epochfence.protocol.records import Address
 
 logger = logging.getLogger(__name__)
@@ -37,6 +46,8 @@ WRITE_RETRY_SECONDS = 5.0
 
 
 class PoolLauncher(Launcher):
+    """Until the launcher exits, only `_follow_pool` starts and stops its groups."""
+
     def __init__(self, settings: LauncherSettings, pool: PoolSettings) -> None:
         super().__init__(settings)
         assert settings.data_directory is not None
@@ -49,7 +60,10 @@ class PoolLauncher(Launcher):
         self._connection = PoolConnection(self._watcher, self._create_report)
         self._process_id, self._host = secrets.randbits(62), ""
         self._left_members: list[Member] = []
-        self._is_moving = self._has_trained = self._is_displaced = False
+        self._has_trained = self._is_displaced = self._may_start_groups = self._has_ended = False
+        self._drains: dict[GroupSupervisor, asyncio.Task[None]] = {}
+        self._voters: dict[int, asyncio.Task[None]] = {}
+        self._start_seconds: float | None = None
         self._health_error = self._write_error = ""
         self._previous_crash_count = 0
         self._written_at = self._cleaned_at = -math.inf
@@ -90,13 +104,26 @@ class PoolLauncher(Launcher):
             logger.warning("leaving this machine's position: %s", error)
             self._is_displaced = True
 
+    async def _run_groups(self, assignments: list[Assignment]) -> None:
+        self._may_start_groups = True
+        await self._wait_until(self._have_groups_ended)
+
+    def _have_groups_ended(self) -> bool:
+        return self._has_ended
+
     def _check_groups(self) -> bool:
-        if self._is_moving:
-            return False
         have_ended = super()._check_groups()
         if self._groups:
             return have_ended
         return self._watcher.is_job_finished and not self._may_peers_continue()
+
+    def _is_drain_extended(self) -> bool:
+        """A move has no scheduler's deadline, and the service detects a group that hangs."""
+        watcher = self._watcher
+        states = (watcher.get_group_state(g.group) for g in self._groups if g.is_running)
+        is_moving = not (self._signals or self._is_exiting) and watcher.has_recent_status
+        is_stepping = watcher.status is not None and watcher.status.stall_kind in (None, "blocked")
+        return (is_moving and is_stepping and "draining" in states) or super()._is_drain_extended()
 
     # The pool.
 
@@ -122,7 +149,23 @@ class PoolLauncher(Launcher):
             bool(self._settings.service or self._settings.standby),
             self._standby.address if self._standby else None,
             time.monotonic() < self._resuming_until,
+            program_phase=self._get_program_phase(),
+            start_seconds=self._update_start_seconds(),
         )
+
+    def _update_start_seconds(self) -> float | None:
+        durations = (self._start_seconds, *(group.start_seconds for group in self._groups))
+        self._start_seconds = max(filter(None, durations), default=None)
+        return self._start_seconds
+
+    def _get_program_phase(self) -> ProgramPhase:
+        active = self._find_active_groups()
+        phases = {group.get_program_phase() for group in active}
+        if "closed" in phases or len(active) < len(self._groups):
+            return "closed"
+        if not active and self._watcher.is_job_finished:  # It starts its groups in the next run.
+            return "closed"
+        return "open" if phases == {"open"} else "starting"
 
     async def _check_health(self, command: str) -> None:
         error = await run_health_check(command, self._settings.environment)
@@ -195,12 +238,18 @@ class PoolLauncher(Launcher):
                 error_text = f"it cannot write its record: {error}"
             self._stored, self._write_error = stored, error_text
 
-    async def _adopt_record(self, record: MachineRecord) -> None:
+    async def _adopt_record(self, record: MachineRecord, *, aborts_step: bool = False) -> None:
         selection, position = self._selection, record.position
         if selection.is_confirmed and position == selection.position:
             await self._store_machine(record)
             return
-        self._is_moving, selection.position = True, None
+        self._has_ended, selection.position = False, None
+        await cancel_tasks(self._drains.values())
+        self._drains.clear()
+        if aborts_step:
+            for rendezvous in filter(None, (group.rendezvous for group in self._groups)):
+                rendezvous.announce_stop()
+            await cancel_tasks(self._groups.values())
         await self._stop_groups()
         self._previous_crash_count = self._count_crashes()
         await self._remove_groups()
@@ -210,12 +259,18 @@ class PoolLauncher(Launcher):
         await self._store_machine(record)
         self._left_members = await asyncio.to_thread(self._disk.list_left_members, position)
         selection.set_position(position)
-        self._is_moving = self._is_displaced = False
+        self._is_displaced = False
         if position is not None:
             role = f"runs {self._shape.describe_position(position)}"
         else:
             role = f"is cordoned: {record.cordon.reason}" if record.cordon else "is a spare"
         logger.info("machine %s %s", record.machine_id, role)
+
+    def _start_voter(self, group: int) -> None:
+        assert self._settings.data_directory is not None
+        directory = get_rank_directory(self._settings.data_directory, group, 0)
+        voter = GroupVoter(self._watcher, group, self._shape.group_size, directory, None)
+        self._voters[group] = self._start_task(voter.vote_until_cancelled())
 
     def _delete_obsolete_stripes(self, steps: tuple[int, ...], log_floor: int) -> None:
         record = self._stored.record
@@ -226,11 +281,19 @@ class PoolLauncher(Launcher):
 
     async def _execute_assignment(self, assignment: AssignMachine) -> None:
         if is_assignment_stale(self._stored.record, assignment):
-            assignment = replace(assignment, retention=None, hosts=())
+            assignment = replace(assignment, retention=None, hosts=(), voting_groups=())
         record = apply_assignment(self._stored.record, assignment)
         self._credentials.learn_job_id(record.job_id)
         self._hosts = merge_hosts(self._hosts, assignment.hosts)
-        await self._adopt_record(record)
+        voting_groups = {
+            group
+            for group in assignment.voting_groups
+            if self._shape.find_position(group, 0) != record.position
+        }
+        await cancel_tasks([self._voters.pop(g) for g in self._voters.keys() - voting_groups])
+        await self._adopt_record(record, aborts_step=assignment.aborts_step)
+        for group in voting_groups - self._voters.keys():
+            self._start_voter(group)
         if record.runs_standby:
             self._start_pool_standby()
         else:
@@ -240,6 +303,14 @@ class PoolLauncher(Launcher):
             await asyncio.to_thread(self._delete_obsolete_stripes, *assignment.retention)
             self._cleaned_at = time.monotonic()
 
+    def _drain_remaining_groups(self) -> None:
+        """A spare takes only a whole position, so the drain of one group extends to the others."""
+        active = self._find_active_groups()
+        has_drained_group = any(g.is_drained and g not in active for g in self._groups)
+        if has_drained_group and not self._watcher.is_job_finished:
+            for group in (each for each in active if each not in self._drains):
+                self._drains[group] = self._start_task(group.request_drain())
+
     async def _follow_pool(self) -> None:
         settings = self._settings
         finder = LocalHostFinder(settings.quorum, settings.token, settings.advertise_host)
@@ -247,10 +318,16 @@ class PoolLauncher(Launcher):
         if command := self._pool.health_check:
             await self._check_health(command)
             self._start_task(self._repeat_health_checks(command))
-        self._start_task(self._connection.maintain_connection())
-        while not self._signals:
-            if assignment := self._connection.take_assignment():
+        connection = self._start_task(self._connection.maintain_connection())
+        while not (self._signals or self._is_exiting):
+            if not connection.done() and (assignment := self._connection.take_assignment()):
                 await self._execute_assignment(assignment)
             if self._is_displaced or self._selection.is_released:
                 await self._adopt_record(replace(self._stored.record, position=None))
+            if self._may_start_groups and not (self._signals or self._is_exiting):
+                self._has_ended = self._follow_job()
+                self._drain_remaining_groups()
+            is_needed = self._watcher.is_job_finished or self._find_resumable_groups()
+            if self._has_ended and not is_needed:  # It may stay for its service.
+                cancel_task(connection)
             await asyncio.sleep(CHECK_SECONDS)

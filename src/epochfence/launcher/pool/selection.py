@@ -33,7 +33,8 @@ class PoolSelection(GroupSelection):
         return bool(groups) and is_idle and all(map(self._watcher.is_surplus, groups))
 
     def select_initial_groups(self, status: LauncherStatus) -> list[Assignment] | None:
-        return self.select_added_groups(status) if self.is_confirmed else None
+        """Select nothing, since the position may change before its groups start."""
+        return self._list_missing_groups(status) if self.is_confirmed else None
 
     def _is_needed(self, group: int, status: LauncherStatus) -> bool:
         """A group beyond the job's size may have a history or stripes that have not moved."""
@@ -43,14 +44,18 @@ class PoolSelection(GroupSelection):
             return False
         return group in self._list_stored_groups()
 
-    def select_added_groups(self, status: LauncherStatus) -> list[Assignment]:
+    def _list_missing_groups(self, status: LauncherStatus) -> list[Assignment]:
         if self.position is None:
             return []
         groups, ranks = self._shape.get_groups(self.position), self._shape.get_ranks(self.position)
-        assignments = [
-            Assignment(group, ranks, index * len(ranks))
+        offset = (self._settings.position.local_index or 0) * self._shape.members_per_machine
+        return [
+            Assignment(group, ranks, offset + index * len(ranks))
             for index, group in enumerate(groups)
             if group not in self.selected and self._is_needed(group, status)
         ]
-        self._has_started = True
+
+    def select_added_groups(self, status: LauncherStatus) -> list[Assignment]:
+        assignments = self._list_missing_groups(status)
+        self._has_started = self.position is not None
         return self._select_groups(assignments)

@@ -11,6 +11,7 @@ from epochfence.protocol.pool import AssignMachine, MachineRecord, MachineReport
 from epochfence.protocol.records import Address
 from epochfence.protocol.stripe_sources import OFFER_INTERVAL_SECONDS, OfferStripes, StripeOffer
 from epochfence.testing.simulator.data_model import Disk
+from epochfence.testing.simulator.invariants import require
 from epochfence.testing.simulator.member import MemberProcess
 from epochfence.testing.simulator.peers import StripeServer
 from epochfence.testing.simulator.pool.voter import VoterProcess
@@ -61,6 +62,8 @@ class LauncherProcess(Process):
         self._offer_at = 0.0
         self._voter: VoterProcess | None = None
         self._vote_at = job.world.now + VOTER_DELAY_SECONDS
+        self._left_voters: dict[int, VoterProcess] = {}
+        self._left_vote_times: dict[int, float] = {}
         self.schedule_action(job.world.draw_delay(), self._tick)
 
     def stop_voter(self, *, is_silent: bool = False) -> None:
@@ -79,8 +82,8 @@ class LauncherProcess(Process):
 
     def kill(self, *, is_silent: bool = False) -> None:
         self.stop_members(is_silent=is_silent)
-        for server in self._servers.values():
-            server.kill(is_silent=is_silent)
+        for process in (*self._servers.values(), *self._left_voters.values()):
+            process.kill(is_silent=is_silent)
         super().kill(is_silent=is_silent)
 
     def _send_report(self) -> None:
@@ -103,7 +106,8 @@ class LauncherProcess(Process):
         if not isinstance(message, AssignMachine):
             return
         machine = self.machine
-        retention = None if is_assignment_stale(machine.record, message) else message.retention
+        is_stale = is_assignment_stale(machine.record, message)
+        retention = None if is_stale else message.retention
         record = apply_assignment(machine.record, message)
         if record.position != machine.record.position:
             self._job.check_move(self, record)
@@ -114,7 +118,24 @@ class LauncherProcess(Process):
         for member, disk in machine.directories.items():
             if retention and self._job.shape.find_position(*member) != record.position:
                 disk.retain_objects(*retention)
+        groups = () if is_stale else message.voting_groups
+        vote_at = self.world.now + VOTER_DELAY_SECONDS
+        self._left_vote_times = {g: self._left_vote_times.get(g, vote_at) for g in groups}
+        self._review_left_voters()
         self._send_report()
+
+    def _review_left_voters(self) -> None:
+        groups = {group for group, at in self._left_vote_times.items() if self.world.now >= at}
+        for group in sorted(self._left_voters.keys() - groups):
+            self._left_voters.pop(group).kill()
+        for group in sorted(groups - self._left_voters.keys()):
+            is_own = self._job.shape.find_position(group, 0) == self.machine.record.position
+            require(not is_own, "P3", f"{self.host} has two voters for its group {group}")
+            disk = self.machine.directories.get((group, 0))
+            if disk and has_vote(disk.membership, disk.progress):
+                process_id, address = self.world.random.getrandbits(60), Address(self.host, 0)
+                identity = LeaderIdentity(group, self._job.group_size, process_id, address)
+                self._left_voters[group] = VoterProcess(self._job, self.host, identity, disk)
 
     def _locate_service(self) -> None:
         reachable = [s for s in self._job.iter_services() if self.world.can_exchange(self, s)]
@@ -180,6 +201,7 @@ class LauncherProcess(Process):
         self.schedule_action(TICK_SECONDS, self._tick)
         self._locate_service()
         self._review_voter()
+        self._review_left_voters()
         self._send_report()
         if self.world.now >= self._offer_at:
             self._offer_stripes()

@@ -1,14 +1,14 @@
-"""The known issue of a pool's launcher that never exits."""
+"""A launcher cancels each task exactly once, so that it neither stays nor skips a cleanup."""
 
 import asyncio
 from contextlib import suppress
 
-from jobs.known_issues import check_promise, parametrize_trigger
+import pytest
 
-from epochfence.launcher.job import cancel_tasks
+from epochfence.launcher.tasks import cancel_tasks
 
 
-@parametrize_trigger("is_expiring", False, True, "an expiring timeout looks like a cancellation")
+@pytest.mark.parametrize("is_expiring", [False, True])
 def test_task_that_waits_with_a_timeout_is_cancelled(is_expiring):
     async def wait_for_messages():
         with suppress(TimeoutError):
@@ -24,4 +24,4 @@ def test_task_that_waits_with_a_timeout_is_cancelled(is_expiring):
         await cancel_tasks([task])
         return task.cancelled()
 
-    check_promise(asyncio.run(cancel_waiting_task()))
+    assert asyncio.run(cancel_waiting_task())
