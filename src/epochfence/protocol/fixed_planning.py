@@ -151,6 +151,7 @@ def plan_fixed_schedule(
     rejected: Collection[int] = (),
     failed: Collection[int] = (),
     requeued: Collection[int] = (),
+    unconfirmed: Collection[int] = (),
     is_reproducible: bool = False,
 ) -> Schedule:
     """Return the schedule of an epoch of `groups` whose first unsaved step is `first_step`.
@@ -204,6 +205,8 @@ def plan_fixed_schedule(
     failed_lists = (old_row[group] for group in failed if len(old_row.get(group, ())) > 1)
     isolated = set(chain(previous.isolated, *failed_lists))
     shares = dict(sorted(shares.items()))
+    pool.return_batches([each.batch_index for each in deferred if each.batch_index in unconfirmed])
+    deferred = [each for each in deferred if each.batch_index not in unconfirmed]
     retry_rows = _plan_retry_rows(deferred, pool, shares, batch_counts, first_step + 1)
     return replace(
         released,

@@ -81,6 +81,15 @@ class _Assignment:
                 return index
         return None
 
+    def fill_deferred_rows(self, batch_indexes: Iterable[int]) -> None:
+        """The batches that exceed the empty entries of those rows remain unassigned."""
+        entries = product(range(DEFERRED_ROW_INDEX, len(self.rows)), self._contributors)
+        empty_entries = (
+            (index, group) for index, group in entries if group not in self.rows[index]
+        )
+        for batch_index, (index, group) in zip(sorted(batch_indexes), empty_entries, strict=False):
+            self._assign_batch(index, group, batch_index)
+
     def fill_first_row_with_new_batches(self, distance: int) -> None:
         """The first `distance` new batches are left for later rows."""
         self.unassigned.update(self._issue_batch() for _ in range(distance))
@@ -146,6 +155,7 @@ def _assign_suspects(
     first_step: int,
     rejected_batches: set[int],
     *,
+    unconfirmed: Collection[int],
     is_first_row_fixed: bool,
     is_first_row_open: bool,
 ) -> None:
@@ -160,7 +170,7 @@ def _assign_suspects(
     exited = {index for index, batch in suspects.items() if batch.fault == "exited"}
     rows = enumerate(assignment.rows if exited else ())
     exit_counts = Counter({index: len(exited.intersection(row.values())) for index, row in rows})
-    for index in sorted(assignment.unassigned.intersection(suspects)):
+    for index in sorted(assignment.unassigned.intersection(suspects).difference(unconfirmed)):
         suspect = suspects[index]
         # Beside a tiny gradient, every replacement for this batch would be an outlier too.
         is_outlier = suspect.fault == "outlier" and index in rejected_batches
@@ -178,6 +188,7 @@ def _assign_suspects(
             open_rows = (each for each in row_indexes if exit_counts[each] < MAX_CONCURRENT_EXITS)
             if (row_index := assignment.assign_suspect(suspect, open_rows, suspects)) is not None:
                 exit_counts[row_index] += 1
+    assignment.fill_deferred_rows(assignment.unassigned.intersection(unconfirmed))
 
 
 def plan_schedule(
@@ -191,13 +202,14 @@ def plan_schedule(
     rejected: Collection[int] = (),
     is_first_row_fixed: bool = False,
     requeued: Collection[int] = (),
+    unconfirmed: Collection[int] = (),
 ) -> Schedule:
     """Return the schedule of an epoch of `groups` whose first unsaved step is `first_step`.
 
     A group that has no batch in `first_step` gets one only if fewer than `min_contributors` have.
     `rejected` groups return their batch of `first_step`, because its gradient was rejected.
     `previous` has the new suspects and quarantined batches, and `requeued` batches leave its
-    quarantine.
+    quarantine. The `unconfirmed` suspects are retried together, without `MAX_CONCURRENT_EXITS`.
     """
     contributors, retaining = sorted(groups), set(groups).difference(admitted)
     quarantined = tuple(b for b in previous.quarantined if b.batch_index not in requeued)
@@ -217,6 +229,7 @@ def plan_schedule(
         suspects,
         first_step,
         rejected_batches,
+        unconfirmed=unconfirmed,
         is_first_row_fixed=is_first_row_fixed,
         is_first_row_open=is_first_row_open,
     )

@@ -87,6 +87,7 @@ def _plan_fixed_batch(
         is_reproducible=state.settings.reproducible,
         failed={*state.change.batch_faults, *late},
         requeued=state.change.requeued_batches,
+        unconfirmed=quarantine.list_unconfirmed_batches(state, previous),
     )
 
 
@@ -110,6 +111,7 @@ def _plan_elastic_batch(
         rejected=state.attempt.rejected_groups,
         is_first_row_fixed=is_first_row_fixed,
         requeued=state.change.requeued_batches,
+        unconfirmed=quarantine.list_unconfirmed_batches(state, previous),
     )
     final_steps = (state.groups[group_id].session.final_step for group_id in group_ids)
     return close_final_gaps(

@@ -48,6 +48,8 @@ class Suspicion:
         """Those of `_late_batches` whose computation then exceeded the progress timeout."""
         self._mass_exits: dict[int, set[int]] = {}
         """By epoch, the batches of the last few changes in which many groups exited at once."""
+        self.unconfirmed_range_step: int | None = None
+        """The step of the last mass exits, unless they continue those of an earlier step."""
         self._started_batches: dict[int, tuple[int, int | None]] = {}
         """By group, the step and the batch of its last BatchStarted."""
         self.audit_failures: dict[int, AuditFailure] = {}

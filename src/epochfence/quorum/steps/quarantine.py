@@ -6,7 +6,7 @@ from collections import Counter
 from msgspec.structs import replace
 
 from epochfence.protocol.batch_counts import get_max_batch_count
-from epochfence.protocol.fixed_planning import ATTEMPTS_PER_STEP
+from epochfence.protocol.fixed_planning import ATTEMPTS_PER_STEP, release_batches
 from epochfence.protocol.planning import DEFERRED_ROW_INDEX, MAX_CONCURRENT_EXITS
 from epochfence.protocol.records import BatchFault, FailedBatch, Schedule
 from epochfence.protocol.schedule import (
@@ -83,24 +83,34 @@ def _list_mass_exit(state: JobState) -> list[int]:
     return groups if len(groups) > MAX_CONCURRENT_EXITS else []
 
 
-def _can_retry_before_end(state: JobState, schedule: Schedule, step: int) -> bool:
-    """Return whether the steps after `step` suffice to retry all batches that it may pass over."""
+def _count_spare_steps(state: JobState, schedule: Schedule, step: int) -> float:
+    """Return how many steps remain after the retries of all batches that `step` may pass over."""
     issued_count = get_remaining_pool(schedule, step + 1)[1]
     # The replacements may double the number of pending batches.
     pending_count = 2 * (issued_count - find_batch_position(schedule, step).batch_count)
     final_step = max(group.session.final_step for group in state.groups)
-    return pending_count <= MAX_CONCURRENT_EXITS * (final_step - step - DEFERRED_ROW_INDEX)
+    return final_step - step - DEFERRED_ROW_INDEX - pending_count / MAX_CONCURRENT_EXITS
 
 
 def _add_mass_exit(
-    state: JobState, indexes: set[int], step: int, suspects: dict[int, FailedBatch]
+    state: JobState,
+    schedule: Schedule,
+    indexes: set[int],
+    step: int,
+    suspects: dict[int, FailedBatch],
 ) -> None:
     """Make the batches of a repeated mass exit suspects, without counting an attempt.
 
-    The step then gets other batches, and later steps retry these a few at a time.
+    The step then gets other batches. The exceptions may be transient, so the next steps retry all
+    of these together. Only after a mass exit in one of those steps is the range confirmed.
     """
     repeated_count = state.suspicion.record_mass_exit(state.epoch_number, indexes)
-    is_range_known = any(not batch.groups for batch in suspects.values())
+    unconsumed = suspects.keys() & release_batches(schedule, step).returned
+    is_range_known = any(not suspects[index].groups for index in unconsumed)
+    is_confirmed = is_range_known and state.suspicion.unconfirmed_range_step != step
+    # The step in which that retry fails must still be able to replace its batches.
+    can_retry = not is_confirmed and _count_spare_steps(state, schedule, step) > DEFERRED_ROW_INDEX
+    state.suspicion.unconfirmed_range_step = step if can_retry else None
     if repeated_count > MAX_CONCURRENT_EXITS or is_range_known:
         for index in sorted(indexes):
             batch = suspects.get(index)
@@ -108,6 +118,12 @@ def _add_mass_exit(
             if batch is None or len(batch.groups) < ATTEMPTS_PER_STEP:
                 batch = FailedBatch(index, (), step, "exited")
             suspects[index] = replace(batch, step=step)
+
+
+def list_unconfirmed_batches(state: JobState, schedule: Schedule) -> set[int]:
+    """Return the suspects that have failed only in the mass exits of a single step."""
+    step = state.suspicion.unconfirmed_range_step
+    return {b.batch_index for b in schedule.suspects if b.step == step and not b.groups}
 
 
 def _get_capacity(schedule: Schedule, step: int, suspects: dict[int, FailedBatch]) -> float:
@@ -151,9 +167,10 @@ def apply_faults(state: JobState, schedule: Schedule, step: int, group_count: in
     if lost_groups := _list_mass_exit(state):
         # Only exceptions are evidence against the batches, since a preemption may repeat too.
         raising = state.change.raising_groups.intersection(lost_groups)
-        if not schedule.is_reproducible and _can_retry_before_end(state, schedule, step):
+        if not schedule.is_reproducible and _count_spare_steps(state, schedule, step) >= 0:
             found = (find_computed_batch(state, schedule, step, group) for group in raising)
-            _add_mass_exit(state, {each for each in found if each is not None}, step, suspects)
+            indexes = {each for each in found if each is not None}
+            _add_mass_exit(state, schedule, indexes, step, suspects)
         faults = {group: fault for group, fault in faults.items() if fault != "exited"}
     for group, fault in faults.items():
         if (index := find_computed_batch(state, schedule, step, group)) is None:
