@@ -58,4 +58,22 @@ The rule for mass exits had a regression, which [a later entry](mass-exits-skipp
 
 The model tester `tester-last` showed that the rule trusts the final step of the current loop. After two transient mass exceptions, a `break` one step later left two healthy batches pending, which 0.6.0 trained
 (`test_transient_exceptions_before_an_early_end_skip_no_batch`). A range near the end of any loop, or in a program without a `with` block, still ends the job. Those two have no test of their own.
-The rule stays, because a continued job trains the pending batches, whereas the old stall never ended. No fix was tried.
+The rule stays, because a continued job trains the pending batches, whereas the old stall never ended.
+
+**A partial fix.** Batches that have failed only in the mass exits of one step are now retried together, and 8 per step only after a mass exit in a later step. The service keeps that step in memory, so a new service retries 8 per step.
+The same work found that consumed suspects stayed in the schedule until the next epoch, so a single later exception moved batches. Only unconsumed ones count now.
+
+| Simulated outage of 40 groups at their minimum, one run each | Steps that leave a gap, before | After |
+|---|---|---|
+| Two exceptions, fixed global batch | 5 | 1 |
+| Two exceptions, one batch per group | 6 | 2 |
+| Three exceptions, fixed global batch | 12 or more | 4 |
+| Three exceptions, one batch per group | over 12 | 8 |
+| Four exceptions, fixed global batch | over 12 | 10 |
+| Four exceptions, one batch per group | over 12 | about 19, extrapolated |
+
+A real range costs one more restart of its groups. Nine simulated ranges of 10 to 200 batches were quarantined exactly, in between 8% less and 17% more time. In one of them, all groups failed four times in a step instead of three.
+A first version ended a job whose range was just far enough from its final step, since the failed retry could no longer be replaced. The joint retry now needs over two spare steps.
+
+The replaced step itself always leaves a gap: whether its replacements succeed because the outage has ended is known only after a retry. Closing that gap needs a step that is computed, discarded and repeated with its first batches, which was not built.
+A higher threshold than two exceptions would only move the case, and would take one of the launcher's six attempts from a long range. The tests are in `tests/scenarios/test_transient_exceptions.py`.

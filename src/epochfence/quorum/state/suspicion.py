@@ -144,6 +144,9 @@ class Suspicion:
     def forget_hangs(self, batch_indexes: set[int]) -> None:
         self._hung_batches = {g: i for g, i in self._hung_batches.items() if i not in batch_indexes}
 
+    def record_unconfirmed_range(self, step: int | None) -> None:
+        self.unconfirmed_range_step = step
+
     def record_mass_exit(self, epoch_number: int, batch_indexes: set[int]) -> int:
         """Return how many of `batch_indexes` were also in a mass exit of another recent epoch."""
         earlier = [entry for entry in self._mass_exits.items() if entry[0] != epoch_number]

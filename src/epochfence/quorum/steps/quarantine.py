@@ -110,7 +110,7 @@ def _add_mass_exit(
     is_confirmed = is_range_known and state.suspicion.unconfirmed_range_step != step
     # The step in which that retry fails must still be able to replace its batches.
     can_retry = not is_confirmed and _count_spare_steps(state, schedule, step) > DEFERRED_ROW_INDEX
-    state.suspicion.unconfirmed_range_step = step if can_retry else None
+    state.suspicion.record_unconfirmed_range(step if can_retry else None)
     if repeated_count > MAX_CONCURRENT_EXITS or is_range_known:
         for index in sorted(indexes):
             batch = suspects.get(index)
