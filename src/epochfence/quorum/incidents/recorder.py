@@ -12,7 +12,12 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from epochfence.errors import RefusedError
-from epochfence.protocol.incidents import GetIncidents, IncidentChanges, TrainingClock
+from epochfence.protocol.incidents import (
+    GetIncidents,
+    IncidentChanges,
+    IncidentRecord,
+    TrainingClock,
+)
 from epochfence.protocol.records import Address
 from epochfence.protocol.status import Status
 from epochfence.quorum.effects import IncidentEvent
@@ -31,6 +36,12 @@ OBSERVE_SECONDS = 0.5
 WRITE_DELAY_SECONDS = 0.05
 """After an event. The usual epoch change has then ended, so the sync does not delay it."""
 COPY_TIMEOUT_SECONDS = 10.0
+
+
+def _shift_mark(record: IncidentRecord, seconds: float) -> IncidentRecord:
+    if isinstance(record, TrainingClock) and (mark := record.mark):
+        return replace(record, mark=replace(mark, time=mark.time + seconds))
+    return record
 
 
 class IncidentRecorder:
@@ -108,11 +119,7 @@ class IncidentRecorder:
         # The smallest correction that puts the answer between the request and its receipt.
         skew = min(max(answer.sent_at, requested_at), self._get_time()) - answer.sent_at
         for record in answer.records:
-            if isinstance(record, TrainingClock) and (mark := record.mark):
-                local_mark = replace(mark, time=mark.time + skew)
-                self._history.merge_record(replace(record, mark=local_mark))
-            else:
-                self._history.merge_record(record)
+            self._history.merge_record(_shift_mark(record, skew))
 
     def _observe_state(self) -> None:
         if state := self._get_state():
@@ -127,6 +134,9 @@ class IncidentRecorder:
             return
         write = file.replace_records if file.needs_rewrite else file.append_records
         records = self._history.list_changes(0 if file.needs_rewrite else self._written_sequence)
+        # The next process measures its outage from the mark, with a clock that may have jumped.
+        jump_seconds = round(time.time() - self._get_time(), 1)
+        records = [_shift_mark(record, jump_seconds) for record in records]
         try:
             await asyncio.wrap_future(executor.submit(write, records))
         except OSError as error:
