@@ -178,6 +178,11 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### Frameworks
 
+- [Accelerate initialized on device 0 in every group](accelerate-initialized-device-zero.md)
+- [`LightningCLI` crashed in its second group](lightning-cli-configuration-existed.md)
+- [Lightning's transfer hooks were refused as start hooks](lightning-transfer-hook-refused.md)
+- [A schedule-free optimizer's first evaluation ended a framework's job](schedule-free-evaluation-refused.md)
+- [A slow callback got all groups restarted as hung](slow-callback-hung-all-groups.md)
 - [A DataModule's load detached its dataset](lightning-load-detached-dataset.md)
 - [A loader kept its DataModule's initial state after a resume](lightning-loader-kept-initial-state.md)
 - [A repeated start hook saw the later state of its callback](repeated-start-hook-saw-later-state.md)
@@ -427,6 +432,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### PyTorch and data loading
 
+- [The ranks of one warm-up got different inputs](ranks-repeated-different-inputs.md)
+- [An evaluation's random draws made healthy groups fail the audit](evaluation-failed-the-audit.md)
 - [`verify` reported a stream's cursors as undeclared state](verify-compared-stream-cursors.md)
 - [`OrthoGrad` was refused unless its parameters were sorted](wrapper-state-order-refused.md)
 - [An upload made forked workers block in obstore](store-client-hung-forked-workers.md)

@@ -3,10 +3,8 @@
 import torch
 from frameworks.script_job import ScriptJob
 from frameworks.test_accelerate_scripts import Training
-from frameworks.test_lightning_scripts import Module, fit_module
 from frameworks.test_trainer_scripts import Model, create_trainer
 from jobs.known_issues import check_promise, parametrize_trigger
-from lightning.pytorch.callbacks import LambdaCallback
 from torch.utils.data import DataLoader
 
 from epochfence import ConfigurationError
@@ -58,41 +56,45 @@ def test_accelerate_evaluation_draws_equal_numbers_in_all_groups(tmp_path, is_in
     check_promise(first == second, (first, second))
 
 
-def train_without_schedule(script, eval_strategy):
-    options = {"optim": "schedule_free_adamw", "max_steps": 12, "eval_strategy": eval_strategy}
-    options |= {"save_strategy": "no", "load_best_model_at_end": False}
+def train_loss_module(script, is_submodule):
+    model, loss = Model(), torch.nn.Linear(1, 1)
+    trainer = create_trainer(script, model, num_train_epochs=1)
+    trainer.optimizer = torch.optim.SGD([*model.parameters(), *loss.parameters()])
+    if is_submodule:
+        model.loss = loss
     try:
-        create_trainer(script, Model(), **options).train()
+        trainer.train()
     except ConfigurationError as error:
         return str(error)
     return None
 
 
-@parametrize_trigger("eval_strategy", "no", "epoch", "eval() counts as a write of the weights")
-def test_trainer_evaluates_with_a_schedule_free_optimizer(tmp_path, eval_strategy):
-    (error,) = ScriptJob(tmp_path, train_without_schedule).run_groups(eval_strategy=eval_strategy)
-    assert error is None or "unsaved change" in error
+@parametrize_trigger("is_submodule", True, False, "the state has only the model's parameters")
+def test_trainer_trains_a_loss_with_parameters(tmp_path, is_submodule):
+    (error,) = ScriptJob(tmp_path, train_loss_module).run_groups(is_submodule=is_submodule)
+    assert error is None or "a submodule of the model" in error
     check_promise(error is None, error)
 
 
-def encode_transferred_batches(script, has_start_hook):
-    class EncodingModule(Module):
-        def on_after_batch_transfer(self, batch, _):
-            return self.encoder(batch)
+def restore_cached_weight(script, is_assigned):
+    """An 8-bit layer of bitsandbytes assigns its cached copy of a frozen weight on a CPU."""
 
-    module = EncodingModule()
-    module.encoder = torch.nn.Linear(1, 1).requires_grad_(False)
-    callbacks = [LambdaCallback(on_train_batch_start=lambda *_: None)] * has_start_hook
+    def assign_weight(*_):
+        if is_assigned:
+            model.frozen.data = cached
+
+    model, cached = Model(), torch.ones(2)
+    model.frozen = torch.nn.Parameter(cached.clone(), requires_grad=False)
+    model.register_forward_pre_hook(assign_weight)
     try:
-        fit_module(script, module, max_steps=2, callbacks=callbacks, enable_checkpointing=False)
+        create_trainer(script, model, num_train_epochs=1).train()
     except ConfigurationError as error:
         return str(error)
     return None
 
 
-@parametrize_trigger("has_start_hook", False, True, "the start hook's guard opens too early")
-def test_lightning_batch_transfer_may_run_a_frozen_encoder(tmp_path, has_start_hook):
-    job = ScriptJob(tmp_path, encode_transferred_batches)
-    (error,) = job.run_groups(has_start_hook=has_start_hook)
-    assert error is None or "on_train_batch_start reads the weights" in error
+@parametrize_trigger("is_assigned", False, True, "a parameter's address must not change")
+def test_layer_may_assign_an_equal_copy_of_its_frozen_weight(tmp_path, is_assigned):
+    (error,) = ScriptJob(tmp_path, restore_cached_weight).run_groups(is_assigned=is_assigned)
+    assert error is None or "modified or reallocated" in error
     check_promise(error is None, error)

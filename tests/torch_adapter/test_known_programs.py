@@ -1,5 +1,6 @@
 """Known issues of PyTorch programs in a job of one group."""
 
+import random
 import sys
 
 import numpy as np
@@ -69,7 +70,9 @@ def test_streams_that_differ_by_a_tag_sample_independently():
 
 
 @pytest.mark.usefixtures("cluster")
-@parametrize_trigger("draw_number", torch.rand, np.random.rand, "only torch's generators return")
+@pytest.mark.parametrize(
+    "draw_number", [torch.rand, np.random.rand, lambda _: np.float64(random.random())]
+)
 def test_evaluation_leaves_the_random_numbers_of_its_step(draw_number):
     """An audit repeats the step as a warm-up, which skips the evaluation."""
     model, numbers = nn.Linear(1, 1), set()
@@ -81,7 +84,7 @@ def test_evaluation_leaves_the_random_numbers_of_its_step(draw_number):
             numbers.add(draw_number(1).item())
             replica.backward(model(torch.ones(1, 1)).sum())
             replica.submit_gradients()
-    check_promise(len(numbers) == 1, numbers)
+    assert len(numbers) == 1
 
 
 @parametrize_trigger("batch_count", 1, 3, "each batch's difference includes the reset")
@@ -104,3 +107,39 @@ def test_reset_of_a_summed_buffer_counts_once(tmp_path, monkeypatch, batch_count
                     replica.backward(model(batch).mean())
                 replica.submit_gradients()
     check_promise(model.usage_count == batch_count, model.usage_count)
+
+
+@pytest.mark.usefixtures("cluster")
+@parametrize_trigger("is_in_forward", False, True, "a parameter's address must not change")
+def test_rnn_may_flatten_its_parameters(is_in_forward):
+    def flatten_parameters():  # As with cuDNN. On a CPU, that method does nothing.
+        for parameter in model.parameters():
+            parameter.data = parameter.data.clone()
+
+    model = nn.GRU(1, 1)
+    flatten_parameters()
+    try:
+        with Replica(model, torch.optim.SGD(model.parameters())) as replica:
+            for _ in replica.iter_steps(2):
+                if is_in_forward:
+                    flatten_parameters()
+                replica.backward(model(torch.ones(1, 1))[0].sum())
+                replica.submit_gradients()
+    except ConfigurationError as error:
+        assert "flatten_parameters()" in str(error)
+        check_promise(False, error)
+
+
+@pytest.mark.usefixtures("cluster")
+@parametrize_trigger("reset_interval", 500, 5, "only the constructor finds inner optimizers")
+def test_optimizer_may_create_an_inner_one_in_a_later_step(reset_interval):
+    library, model = pytest.importorskip("pytorch_optimizer"), nn.Linear(8, 2)
+    optimizer = library.SPAM(model.parameters(), update_proj_gap=reset_interval, warmup_epoch=3)
+    try:
+        with Replica(model, optimizer) as replica:
+            for _ in replica.iter_steps(8):
+                replica.backward(model(torch.ones(4, 8)).square().mean())
+                replica.submit_gradients()
+    except ConfigurationError as error:
+        assert "a second optimizer" in str(error)
+        check_promise(False, error)

@@ -9,5 +9,8 @@ if importlib.util.find_spec("accelerate") is None:
     )
 
 from epochfence.accelerate.accelerator import Accelerator
+from epochfence.frameworks.devices import export_device_index
+
+export_device_index()
 
 __all__ = ["Accelerator"]

@@ -348,6 +348,7 @@ class EpochDriver:
         except BaseException as error:
             self.loop.leave_job(error)
             raise
+        self._pause.enter_context(self.loop.track_callbacks())
         for call in pending.deferred_calls:
             call()
 

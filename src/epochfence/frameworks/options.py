@@ -30,6 +30,13 @@ def pop_flag(options: dict[str, Any], name: str) -> bool:
     return value
 
 
+def pop_evaluation_timeout(options: dict[str, Any]) -> float:
+    timeout = options.pop("evaluation_timeout", EVALUATION_TIMEOUT_SECONDS)
+    if not (isinstance(timeout, int | float) and timeout > 0):
+        raise ConfigurationError(f"evaluation_timeout={timeout!r} is not a positive number")
+    return float(timeout)
+
+
 class JobOptions:
     def __init__(self, keywords: Mapping[str, Any]) -> None:
         self.replica_keywords = dict(keywords)
@@ -39,10 +46,7 @@ class JobOptions:
         # off, since a hook's own writes may then be of an aborted step. Set it if no hook has any.
         # See journal/framework-committed-callbacks.md.
         self.has_speculative_callbacks = pop_flag(self.replica_keywords, "speculative_callbacks")
-        timeout = self.replica_keywords.pop("evaluation_timeout", EVALUATION_TIMEOUT_SECONDS)
-        if not (isinstance(timeout, int | float) and timeout > 0):
-            raise ConfigurationError(f"evaluation_timeout={timeout!r} is not a positive number")
-        self.evaluation_timeout = float(timeout)
+        self.evaluation_timeout = pop_evaluation_timeout(self.replica_keywords)
         settings = SettingKeywords.__optional_keys__
         known = {
             "seed",

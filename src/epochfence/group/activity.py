@@ -15,7 +15,8 @@ from epochfence.protocol.records import HealProgress
 
 ValueT = TypeVar("ValueT")
 _HEARTBEAT_FIELDS = (
-    "is_blocked", "extension_seconds", "unreachable", "heal_progress", "is_receiving", "warning"
+    "is_blocked", "extension_seconds", "unreachable", "heal_progress", "is_receiving", "warning",
+    "callback_seconds",
 )  # fmt: skip
 
 
@@ -32,6 +33,7 @@ class HeartbeatSummary:
     warning: str
     interrupted_seconds: float
     busy_rank: int | None
+    callback_seconds: float
 
 
 def _merge_progress(parts: list[HealProgress]) -> HealProgress:
@@ -65,6 +67,7 @@ class RankActivity:
         self._heal_progress: list[HealProgress | None] = [None] * group_size
         self._is_receiving: list[bool | None] = [None] * group_size
         self._warning = [""] * group_size
+        self._callback_seconds = [0.0] * group_size
 
     def reset_rank(self, rank: int, now: float) -> None:
         self.record_heartbeats((rank,), MessageColumns(RankHeartbeat(), 1, {}), now)
@@ -88,7 +91,7 @@ class RankActivity:
         self, ranks: Iterable[int], heartbeats: MessageColumns[RankHeartbeat], now: float
     ) -> None:
         rows = zip(ranks, *map(heartbeats.iter_values, _HEARTBEAT_FIELDS), strict=True)
-        for rank, is_blocked, extension, unreachable, progress, is_receiving, warning in rows:
+        for rank, is_blocked, extension, peers, progress, is_receiving, warning, callback in rows:
             if extension or self._extended_until[rank] > now:
                 self._extended_until[rank] = now + extension
             if is_blocked:
@@ -97,8 +100,9 @@ class RankActivity:
                 self._subtract_interruption(rank, now)
             self.heard_at[rank] = self._heartbeat_at[rank] = now
             self._is_gil_held[rank], self._is_blocked[rank] = False, is_blocked
-            self._unreachable[rank], self._heal_progress[rank] = unreachable, progress
+            self._unreachable[rank], self._heal_progress[rank] = peers, progress
             self._is_receiving[rank], self._warning[rank] = is_receiving, warning
+            self._callback_seconds[rank] = callback
 
     def _subtract_interruption(self, rank: int, now: float) -> None:
         """The time since the last heartbeat was a pause or a GIL hold, which is no progress."""
@@ -147,4 +151,5 @@ class RankActivity:
             max(select_values(self._warning, joined), default=""),
             busy_since - max(started_at, extended_until),
             busy_ranks[0] if len(busy_ranks) == 1 else None,
+            max(select_values(self._callback_seconds, joined), default=0.0),
         )

@@ -160,6 +160,8 @@ class GroupContext:
         self.stop = Stop()
         self.has_computed = self.knows_saved_step = False
         self.has_matching_warmups = False
+        self.stored_repetition: tuple[int, int, int] | None = None
+        """That of the lowest rank whose RankDescription has one."""
         self.has_warmup_check = self.is_check_due = self.has_passed_check = False
         self.is_check_restart_due = False
         """The warm-up check has told the ranks to exit, since it needs a second process."""

@@ -76,6 +76,9 @@ class _RepetitionCheck:
         """Request the next repetition if it is due. The ranks hold the state before `step`."""
         if self.phase is CheckPhase.REPETITION_DUE:
             self._repeated_step = step
+            # A restart may have changed the inputs, and other ones would need another restart.
+            if (stored := self._context.stored_repetition) and stored[0] == step:
+                warmup = replace(warmup, batch_index=stored[1], contributor_count=stored[2])
             self._request_results(
                 CheckPhase.REPEATING,
                 lambda request_id, _: replace(

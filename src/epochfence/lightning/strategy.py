@@ -12,6 +12,7 @@ from typing import Any
 import torch
 from lightning.fabric.utilities.data import sized_len
 from lightning.pytorch.accelerators import CPUAccelerator
+from lightning.pytorch.cli import SaveConfigCallback
 from lightning.pytorch.loggers import CSVLogger, TensorBoardLogger
 from lightning.pytorch.strategies import SingleDeviceStrategy
 from lightning.pytorch.utilities.model_helpers import is_overridden
@@ -150,6 +151,9 @@ class EpochfenceStrategy(SingleDeviceStrategy):
                 callback._enable_version_counter = True  # No version directory separates jobs.
             callback.dirpath = callback.dirpath or str(directory / "checkpoints")
             vars(callback)["file_exists"] = self._is_name_taken
+        for each in trainer.callbacks:
+            if isinstance(each, SaveConfigCallback):  # Every group and every restart is rank 0.
+                each.overwrite = True
         for logger in trainer.loggers:
             if isinstance(logger, CSVLogger | TensorBoardLogger):
                 logger._name = os.path.join(logger.name, f"group_{self._options.settings.group}")
@@ -213,10 +217,17 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         driver.run_job(source, should_add_shuffling(self._trainer, source, self._options))
         fit_loop.on_run_end()
 
+    def batch_to_device(self, batch: Any, *arguments: Any, **keywords: Any) -> Any:
+        """It runs the module's transfer hooks, which precede `on_train_batch_start`."""
+        batch = super().batch_to_device(batch, *arguments, **keywords)
+        if self._driver:
+            self._driver.begin_start_hooks()
+        return batch
+
     def on_train_batch_start(self, batch: Any, batch_idx: int) -> None:
         """Lightning calls this after the hooks of the callbacks and the module."""
         assert self._driver is not None
-        self._driver.batch_start_guard.close()
+        self._driver.batch_hooks.close()
         if not self._has_checked_norms and self._has_several_contributors:
             refuse_synchronized_norms(self._trainer)
             self._has_checked_norms = True
@@ -233,7 +244,9 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         if driver.is_dry_run or driver.loop.is_undone:
             return closure_loss
         if not driver.is_last_micro_batch:
-            return super().backward(closure_loss, optimizer, *args, **kwargs)
+            closure_loss = super().backward(closure_loss, optimizer, *args, **kwargs)
+            driver.begin_end_hooks()
+            return closure_loss
         loss = closure_loss = precision.pre_backward(closure_loss, module)
         if is_overridden("backward", module):
             with guard_backward_passes(module) if self._has_several_contributors else nullcontext():
@@ -251,6 +264,7 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         if not (self._driver.is_dry_run or self._driver.loop.is_undone):
             self.precision_plugin._after_closure(self.lightning_module, optimizer)
         self._driver.finish_step(loss)
+        self._driver.begin_end_hooks()
         return loss
 
     def _check_collective(self, name: str) -> None:

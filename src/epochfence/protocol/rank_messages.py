@@ -327,6 +327,8 @@ class RankDescription(Record, frozen=True):
     has_warmup_check: bool = False
     has_matching_warmups: bool = False
     """A warm-up of this program has had the result of a step with the same inputs."""
+    stored_repetition: tuple[int, int, int] | None = None
+    """The step, batch index and contributor count of the previous process's first repetition."""
 
 
 class LinkPosition(Record, frozen=True):
@@ -375,6 +377,8 @@ class RankHeartbeat(Message, frozen=True):
     """None while no all-reduce runs."""
     warning: str = ""
     command_count: int = 0
+    callback_seconds: float = 0.0
+    """How much of its time in the program's code may belong to a framework's callbacks."""
 
 
 class SetFinalStep(Message, frozen=True):

@@ -189,6 +189,8 @@ class Heartbeat(Message, frozen=True):
     """The pauses and GIL holds that `busy_seconds` omits. Only a watchdog tells them apart."""
     busy_rank: int | None = None
     """The rank of `busy_seconds`. None if others are busy too, as in a collective with it."""
+    callback_seconds: float = 0.0
+    """How much of `busy_seconds` may belong to a framework's callbacks, which all groups run."""
 
 
 class KeepAlive(Message, frozen=True):

@@ -93,7 +93,7 @@ class RankExecutor:
         self._complete = lambda result: call_on_loop(partial(runner.handle_completion, result))
         self.trainer = Trainer(settings.stall_timeout, lambda task: self._states.execute_task(task))
         self.final_step = NO_STEP
-        self.extended_until = 0.0
+        self.extended_until = self.callback_seconds = 0.0
         self._running_summands: set[int] = set()
         """The request ids for which a worker is in the program's `compute_summand`."""
         self.status_warning = ""
@@ -181,6 +181,7 @@ class RankExecutor:
             has_finished=self._has_finished,
             has_warmup_check=self.warmup_check.is_enabled,
             has_matching_warmups=self.warmup_check.has_matching_warmups,
+            stored_repetition=self.warmup_check.stored_repetition,
         )
 
     def find_implicit_data(self) -> ImplicitData | None:
@@ -199,6 +200,7 @@ class RankExecutor:
             self._healer.get_progress(),
             self._updates.is_receiving(),
             warning=self.status_warning,
+            callback_seconds=self.callback_seconds,
         )
 
     def count_stale_messages(self) -> dict[str, int]:
@@ -227,7 +229,7 @@ class RankExecutor:
         match effect:
             case ranks.Compute():
                 self.trainer.put_item(self._backend.prepare_computation)
-                self.trainer.put_item(self.warmup_check.align_repetition(effect))
+                self.trainer.put_item(effect)
             case work.ReduceGradient():
                 self._updates.start_reduce(effect)
             case ranks.StartScatter():

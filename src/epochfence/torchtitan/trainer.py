@@ -14,6 +14,7 @@ from torchtitan.components.loss import IGNORE_INDEX
 from torchtitan.distributed.utils import dist_sum
 from torchtitan.tools.profiling import maybe_enable_memory_snapshot, maybe_enable_profiling
 
+from epochfence.frameworks.options import pop_evaluation_timeout
 from epochfence.protocol.steps import Step
 from epochfence.torch import Replica, select_device
 from epochfence.torchtitan import validation
@@ -31,7 +32,8 @@ class Trainer(torchtitan.train.Trainer):  # type: ignore[misc]
     """Trains one replica group, whose ranks have the configuration's parallelism.
 
     Each data-parallel rank has `stream_count` of torchtitan's data loaders, by default one per
-    batch of `training.global_batch_size`. `replica_options` are passed to the Replica.
+    batch of `training.global_batch_size`. `replica_options` are passed to the Replica, except
+    `evaluation_timeout`, which limits a validation.
     """
 
     replica: Replica
@@ -51,6 +53,7 @@ class Trainer(torchtitan.train.Trainer):  # type: ignore[misc]
         self._stream_count = (
             self.gradient_accumulation_steps if stream_count is None else stream_count
         )
+        self._evaluation_timeout = pop_evaluation_timeout(replica_options)
         self._replica_options = replica_options
         self._unreported: tuple[Step, float, float] | None = None
         """The last submitted step, with its maximum loss and learning rate."""
@@ -145,7 +148,7 @@ class Trainer(torchtitan.train.Trainer):  # type: ignore[misc]
         if is_logged:
             self._log_step(step, max_loss, learning_rate)
         if is_validated:
-            with replica.use_saved_state():
+            with replica.use_saved_state(self._evaluation_timeout):
                 self.validator.validate(self.model_parts, step.index)
 
     def _accumulate_batch(self, step: Step, inputs: dict[str, Any], labels: Tensor) -> float:

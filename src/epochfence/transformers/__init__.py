@@ -8,9 +8,11 @@ if importlib.util.find_spec("transformers") is None:
         name="transformers",
     )
 
+from epochfence.frameworks.devices import export_device_index
 from epochfence.transformers.preparation import install_preparation_locks
 from epochfence.transformers.trainer import Trainer
 
+export_device_index()
 install_preparation_locks()
 
 __all__ = ["Trainer"]

@@ -288,10 +288,14 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
 
     def _call_callbacks(self, event: str) -> None:
         method = getattr(self.callback_handler, event)
-        with self._guard_hooks(event):
+        timer: AbstractContextManager[object] = nullcontext()
+        if loop := self._loop:
+            is_epoch_event = event in ("on_epoch_begin", "on_epoch_end")
+            timer = loop.extend_deadline() if is_epoch_event else loop.track_callbacks()
+        with timer, self._guard_hooks(event):
             self.control: TrainerControl = method(self.args, self.state, self.control)
-        if self._loop and self._loop.is_undone:
-            self._loop.wait_until_saved()
+        if loop and loop.is_undone:
+            loop.wait_until_saved()
 
     def _call_start_callbacks(self, loop: FrameworkLoop, event: str, step_index: int) -> None:
         """Each call that follows step `step_index` draws the same random numbers."""

@@ -220,11 +220,24 @@ def _get_job_hang_limit(state: JobState) -> float:
     )
 
 
+def _get_callback_seconds(state: JobState, members: list[Group]) -> dict[Group, float]:
+    """Return the busy times that are no evidence of a job-wide hang.
+
+    A script's barrier is an extension, in which the other groups may wait for a hung callback.
+    """
+    seconds = {
+        group: group.session.heartbeat.callback_seconds
+        for group in members
+        if group.session.heartbeat.callback_seconds and not state.is_extended(group)
+    }
+    return seconds if seconds and len(seconds) > sum(map(state.is_extended, members)) else {}
+
+
 def _remove_hung_majority(state: JobState, members: list[Group]) -> None:
     """With few groups that wait, only a much longer time tells a hang from a slow job."""
-    limit = _get_job_hang_limit(state)
+    limit, callback_seconds = _get_job_hang_limit(state), _get_callback_seconds(state, members)
     shares = {
-        group: group.session.get_busy_seconds()
+        group: (group.session.get_busy_seconds() - callback_seconds.get(group, 0.0))
         / (
             limit * state.suspicion.job_hang_factor
             if group.session.gradient_layouts

@@ -64,8 +64,7 @@ class WarmupCheckWorker:
         self._path, self._program_digest = settings.data_directory / FILE_NAME, ""
         self._record_lock, self._do_members_differ = threading.Lock(), False
         self.has_matching_warmups = False
-        self._stored_inputs: ComputationInputs | None = None
-        """Those of the previous process's first repetition."""
+        self.stored_repetition: tuple[int, int, int] | None = None
         if self.is_enabled:
             self._program_digest = compute_program_digest(environment)
             record = read_record(self._path)
@@ -75,7 +74,8 @@ class WarmupCheckWorker:
                 self._do_members_differ = record.do_members_differ
                 self.has_matching_warmups = record.has_matching_warmups and not record.is_noisy
                 if record.first_repetition:
-                    self._stored_inputs = record.first_repetition.inputs
+                    old = record.first_repetition.inputs
+                    self.stored_repetition = old.step, old.batch_index, old.contributor_count
         self._tensor_names: list[str] | None = None
         """The tensors that are sampled. The first computation selects them."""
         self._current = (0, RawSample())
@@ -92,18 +92,6 @@ class WarmupCheckWorker:
         """An admission or a close ends the requests that have been started."""
         self._cancelled.set()
         self._cancelled = threading.Event()
-
-    def align_repetition(self, command: ranks.Compute) -> ranks.Compute:
-        """Repeat the previous process's inputs, which its own restart may have changed.
-
-        With other inputs the two results are not comparable, and the process restarts again.
-        """
-        stored = self._stored_inputs
-        is_repetition = command.is_check and command.probed_group is None
-        if stored and stored.step == command.step and is_repetition:
-            batch_index, count = stored.batch_index, stored.contributor_count
-            return replace(command, batch_index=batch_index, contributor_count=count)
-        return command
 
     # Sampling.
 

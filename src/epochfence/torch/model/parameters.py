@@ -118,6 +118,12 @@ class ModelParameters:
             if (versions[index], addresses[index])
             != (self._versions[index], self._addresses[index])
         )
+        owner = dict(self.model.named_modules()).get(name.rpartition(".")[0])
+        if isinstance(owner, nn.RNNBase) and addresses != self._addresses:
+            raise create_unsaved_change_error(
+                f"parameter {name!r} was reallocated outside the update, as flatten_parameters() "
+                "does with cuDNN; make that call only once, before creating the Replica"
+            )
         raise create_unsaved_change_error(
             f"parameter {name!r} was modified or reallocated outside the update, which a heal "
             "cannot replay; modify it in place in optimizer.register_step_post_hook. Pass a "

@@ -14,7 +14,7 @@ class OptimizerModes:
     """The job's state always has the weights of the training mode."""
 
     def __init__(self, optimizers: list[Optimizer]) -> None:
-        self._optimizers: list[Any] = [
+        self.optimizers: list[Any] = [
             optimizer
             for optimizer in optimizers
             if all(callable(getattr(optimizer, name, None)) for name in ("train", "eval"))
@@ -23,16 +23,16 @@ class OptimizerModes:
         self._enter_training_mode()
 
     def _enter_training_mode(self) -> None:
-        for optimizer in self._optimizers:
+        for optimizer in self.optimizers:
             optimizer.train()
 
     @contextmanager
     def allow_evaluation(self, parameters: ModelParameters) -> Iterator[None]:
         """Restore a copy of the weights afterwards, since `train()` does not undo a rounding."""
-        if not self._optimizers or self._is_evaluating or parameters.has_new_versions():
+        if not self.optimizers or self._is_evaluating or parameters.has_new_versions():
             yield
             return
-        groups = (group for optimizer in self._optimizers for group in optimizer.param_groups)
+        groups = (group for optimizer in self.optimizers for group in optimizer.param_groups)
         tensors = [get_local_tensor(p).detach() for group in groups for p in group["params"]]
         copies, self._is_evaluating = [tensor.clone() for tensor in tensors], True
         try:

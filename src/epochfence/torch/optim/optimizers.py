@@ -52,7 +52,8 @@ class Optimizers:
             if foreign_count := len(ids) - len(share):
                 raise ConfigurationError(
                     f"{foreign_count} parameters of the optimizer are not in the model; create the "
-                    "optimizer after fully_shard, and put several modules into one nn.ModuleList"
+                    "optimizer after fully_shard, and make every trained module, such as a loss "
+                    "with parameters, a submodule of the model or of one nn.ModuleList"
                 )
             if shared := [name for earlier in shares for name in earlier.keys() & share]:
                 raise ConfigurationError(f"parameter {min(shared)!r} is in two optimizers")
