@@ -1,12 +1,14 @@
 """Launchers get the changes that concern them at once, and little else."""
 
-from jobs.known_issues import check_promise, mark_known_issue
+import pytest
 from msgspec.structs import replace
 
+from epochfence.launcher.watcher import StatusWatcher
 from epochfence.protocol.status import ProgramReport
 from epochfence.quorum.machine import QuorumMachine
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.quorum.subscriptions import CHECK_SECONDS, Subscriptions
+from epochfence.transport.credentials import Credentials
 from epochfence.transport.framing import encode_frame
 
 PACKET_OVERHEAD_BYTES = 2 * 78
@@ -64,7 +66,6 @@ def test_change_of_the_peers_reaches_a_launcher_at_once():
     assert list(due) == [1] and not due[1].peers.is_running
 
 
-@mark_known_issue("a launcher's report lasts for as long as its connection is open")
 def test_group_of_a_frozen_launcher_is_not_expected_after_a_minute():
     subscriptions, status = Subscriptions(), create_status(1, hung_group=2)
     subscriptions.record_report(0, ProgramReport((0, 0), True, expected_groups=((2, 0),)))
@@ -72,4 +73,27 @@ def test_group_of_a_frozen_launcher_is_not_expected_after_a_minute():
     assert subscriptions.get_expected_groups() == {2: 0}
     for now in range(1, 61):
         list(subscriptions.iter_due_messages(status, now))
-    check_promise(not subscriptions.get_expected_groups())
+    assert not subscriptions.get_expected_groups()
+
+
+@pytest.mark.parametrize("hung_seconds", [range(200), (1, 3), (0, 1, 2, 3, 4, 5, 6)])
+def test_group_of_a_running_launcher_stays_expected(hung_seconds):
+    subscriptions, watcher = Subscriptions(), StatusWatcher((), Credentials(""))
+    watcher.send_message = lambda message: subscriptions.record_report(0, message.programs)
+    watcher.report_programs(ProgramReport((0, 0), True, expected_groups=((2, 0),)))
+    healthy, hung = create_status(1), create_status(1, hung_group=2)
+    subscriptions.renew_subscription(0, (2,), healthy, 0)
+    for now in range(1, 100):
+        for _, status in subscriptions.iter_due_messages(
+            hung if now in hung_seconds else healthy, now
+        ):
+            watcher._answer_status(status, now)
+        assert subscriptions.get_expected_groups() == {2: 0}
+
+
+def test_pause_of_the_service_drops_no_report():
+    subscriptions, status = Subscriptions(), create_status(1, hung_group=2)
+    subscriptions.record_report(0, ProgramReport((0, 0), True, expected_groups=((2, 0),)))
+    for now in (0, 600):
+        subscriptions.renew_subscription(0, (2,), status, now)
+    assert subscriptions.get_expected_groups() == {2: 0}

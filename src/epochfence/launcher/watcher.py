@@ -22,6 +22,7 @@ from epochfence.protocol.member_settings import get_default_directory
 from epochfence.protocol.records import Address, get_lineage_id, parse_address
 from epochfence.protocol.service_messages import FromService, ToService
 from epochfence.protocol.status import (
+    UNRESPONSIVE_STATES,
     GroupState,
     LastStepStatus,
     LauncherStatus,
@@ -38,6 +39,7 @@ logger = logging.getLogger(__name__)
 RETRY_SECONDS = 0.25
 REQUEST_TIMEOUT_SECONDS = 2.0
 WARNING_SECONDS = 10.0
+ANSWER_INTERVAL_SECONDS = 5.0
 RECORD_READ_TIMEOUT_SECONDS = 10.0
 LOCATE_SECONDS_PER_GROUP = 0.02
 """In a stall, launchers look for another service at this interval, or else with each status."""
@@ -70,6 +72,7 @@ class StatusWatcher:
         self.run = RunTracker()
         self._programs = ProgramReport()
         self.peers = PeerPrograms()
+        self._owes_answer, self._answered_at = False, -math.inf
 
     @property
     def quorum(self) -> tuple[Address, ...]:
@@ -146,6 +149,13 @@ class StatusWatcher:
 
     def _send_subscription(self) -> None:
         self.send_message(Subscribe(self._groups, self._programs))
+
+    def _answer_status(self, status: LauncherStatus, now: float) -> None:
+        """Show the service that this launcher runs, although one of its groups does not respond."""
+        self._owes_answer |= not UNRESPONSIVE_STATES.isdisjoint(status.group_states.values())
+        if self._owes_answer and now >= self._answered_at + ANSWER_INTERVAL_SECONDS:
+            self._owes_answer, self._answered_at = False, now
+            self._send_subscription()
 
     def send_message(self, message: ToService) -> None:
         """Send on the subscription's connection, if it is open."""
@@ -316,6 +326,7 @@ class StatusWatcher:
                 self.peers = status.peers  # Only a subscription with a ProgramReport has them.
                 self.run.record_peer_run(status.peers.run_number)
                 self._record_status(status, now := time.monotonic())
+                self._answer_status(status, now)
                 if self._may_be_superseded(status) and now >= locate_at:
                     locate_at = self._get_locate_time()
                     await self.locator.locate_service()

@@ -20,6 +20,8 @@ StallKind = Literal[
     "non_finite_gradients", "no_storage", "blocked", "bad_batches", "standby", "rolling_back",
     "failed_links", "repeated_failures", "audit_mismatch",
 ]  # fmt: skip
+UNRESPONSIVE_STATES = frozenset({"silent", "hung"})
+"""A launcher answers a status that has one of these for its groups, by repeating its Subscribe."""
 STATUS_REFRESHES_PER_SECOND = 1600
 FINAL_STATUS_SECONDS = 1.3
 """A service outlives its finished job by this long after a viewer's last poll."""

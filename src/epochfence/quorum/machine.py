@@ -578,6 +578,8 @@ class QuorumMachine:
             self._sessions[connection] = group
             voters.close_session(state, group.id)
             sessions.open_session(state, group, connection, hello)
+        if sessions.is_leader_replaced(state, group, hello):
+            return
         if group.session.connection is not None and group.session.hello:
             redirect = messages.Redirect(
                 group.session.hello.address, group.session.hello.process_id

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from epochfence.protocol.records import Address
 from epochfence.protocol.status import (
+    UNRESPONSIVE_STATES,
     GroupState,
     LauncherStatus,
     PeerPrograms,
@@ -19,6 +20,8 @@ MAX_UNSETTLED_REFRESH_SECONDS = 2.0
 """A launcher times the states of its groups, unless they are in SETTLED_STATES."""
 MAX_UNSETTLED_REFRESHES_PER_SECOND = 4000
 SETTLED_STATES = frozenset({"training", "spare", "healing", "backoff"})
+ANSWER_TIMEOUT_SECONDS = 30.0
+"""The report of a launcher that owes an answer for this long is dropped, since it has frozen."""
 
 
 class _Subscription(NamedTuple):
@@ -34,6 +37,8 @@ class Subscriptions:
         self._status: Status | None = None
         self._drained_count = 0
         self._reports: dict[int, ProgramReport] = {}
+        self._unanswered: dict[int, tuple[float, float]] = {}
+        """For how long each launcher has owed an answer, and when that was last counted."""
         self._running_counts = Counter[tuple[int, int]]()
         self._failed_counts = Counter[tuple[int, int]]()
         """Both sum the reports by their `runs`."""
@@ -49,6 +54,7 @@ class Subscriptions:
         """Like `_changed_groups`, it covers the time since the last `iter_due_messages`."""
 
     def record_report(self, connection: int, report: ProgramReport | None) -> None:
+        self._unanswered.pop(connection, None)
         if report == self._reports.get(connection):
             return
         self._expected_groups, self._peers = None, {}
@@ -58,6 +64,14 @@ class Subscriptions:
                 self._failed_counts += {each.runs: sign * each.failed_rank_count}
         if report:
             self._reports[connection] = report
+
+    def _await_answer(self, connection: int, interval: float, now: float) -> None:
+        """A pause of the service counts for at most two intervals."""
+        seconds, counted_at = self._unanswered.get(connection, (0.0, now))
+        seconds += min(now - counted_at, 2 * interval)
+        self._unanswered[connection] = (seconds, now)
+        if seconds > ANSWER_TIMEOUT_SECONDS:
+            self.record_report(connection, None)
 
     def get_expected_groups(self) -> dict[int, int]:
         if self._expected_groups is None:
@@ -143,6 +157,8 @@ class Subscriptions:
         if not SETTLED_STATES.issuperset(states.values()):
             seconds = launcher_count / MAX_UNSETTLED_REFRESHES_PER_SECOND
             interval = min(interval, max(seconds, MAX_UNSETTLED_REFRESH_SECONDS))
+        if connection in self._unanswered or not UNRESPONSIVE_STATES.isdisjoint(states.values()):
+            self._await_answer(connection, interval, now)
         refresh_at = now + interval - CHECK_SECONDS / 2
         key = self._get_key(connection, groups)
         self._subscriptions[connection] = _Subscription(groups, key, refresh_at)

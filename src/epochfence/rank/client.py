@@ -434,6 +434,7 @@ class MemberClient:
             join.process_id,
             join.address,
             join.description.job_id,
+            launcher_id=self._settings.launcher_id,
             epoch_number=join.description.epoch_number,
         )
         relay_at = time.monotonic() + RELAY_DELAY_SECONDS

@@ -132,6 +132,13 @@ def is_duplicate(state: JobState, group: Group, hello: Hello) -> bool:
     )
 
 
+def is_leader_replaced(state: JobState, group: Group, hello: Hello) -> bool:
+    """Return whether the leader is silent, and of another start than the rank of `hello`."""
+    leader, heard_at = group.session.hello, max(group.session.heartbeat_at, group.session.heard_at)
+    is_other_start = leader is not None and hello.launcher_id not in (None, leader.launcher_id)
+    return is_other_start and state.now - heard_at > state.settings.heartbeat_timeout
+
+
 def open_session(state: JobState, group: Group, connection: int, hello: Hello) -> None:
     if group.session.connection is not None:
         state.add_effect(Close(group.session.connection))
