@@ -113,6 +113,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [An overloaded pool moved live machines](overloaded-pool-moved-machines.md)
 - [The pool's planner was quadratic](pool-planner-was-quadratic.md)
 - [Monitoring](monitoring.md)
+- [One loop starts and stops a pool's groups](one-loop-in-the-pool-launcher.md)
 - [Stragglers and a true goodput](stragglers-and-goodput.md)
 - [The incident history](incident-history.md)
 - [The launcher](launcher.md)
@@ -627,6 +628,18 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### Other
 
+- [A spare started a position that was revoked](spare-started-revoked-position.md)
+- [The disk of a cordoned machine did not vote](left-disk-did-not-vote.md)
+- [One machine's failures ended the launchers of healthy machines](faulty-machine-ended-healthy-launchers.md)
+- [A member's SIGTERM ended all launchers of its group](member-signal-ended-sibling-launchers.md)
+- [The end of a stage ended the launchers of an incomplete group](stage-end-lost-incomplete-group.md)
+- [A pool's launcher sometimes never exited](launcher-skipped-a-cancellation.md)
+- [A drained launcher stopped its service in an outage](drained-launcher-stopped-its-service.md)
+- [A drained machine kept its position](drained-machine-kept-its-position.md)
+- [A cordon aborted a long step](cordon-aborted-long-step.md)
+- [The launchers of one machine shared a device](pool-launchers-shared-a-device.md)
+- [A frozen launcher delayed the next stage](frozen-launcher-delayed-next-stage.md)
+- [Ranks tried a lost leader's address](ranks-tried-a-lost-leader.md)
 - [A store's error omitted the cause of a failed connection](store-error-omitted-cause.md)
 - [Big-endian gradients crashed with a weight or `--reproducible`](big-endian-gradients-crashed.md)
 - [A late inventory counted as empty](late-inventory-counted-as-empty.md)
