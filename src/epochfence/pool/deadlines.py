@@ -22,6 +22,8 @@ NEW_JOB_START_SECONDS = 1800.0
 """One group of a new job may prepare the data for all."""
 START_FACTOR = 5
 MAX_DOUBLING_COUNT = 6
+DETAIL_SECONDS = 10.0
+"""After this delay, the status names the machine that is replaced next."""
 
 
 class _Delay(NamedTuple):
@@ -153,10 +155,11 @@ class ProgressDeadlines:
         spare_count = self._table.count_spares() if delays else 0
         for first, delay in delays.items():
             machine = self._select_machine(first, delay)
+            seconds = self._delays[first][2]
+            text = f"{delay.reason} for {seconds:.0f} s"
             if not self._is_overdue(first, machine, delay):
-                continue
-            text = f"{delay.reason} for {self._delays[first][2]:.0f} s"
-            if is_common:
+                machine.detail = machine.detail or text * (seconds >= DETAIL_SECONDS)
+            elif is_common:
                 machine.detail = f"{text}; not replaced, since most groups do not train either"
             elif spare_count <= 0:
                 machine.detail = f"{text}; not replaced, since the pool has no spare"

@@ -211,13 +211,9 @@ def handle_probe_result(state: JobState, group: Group, message: LinksProbed) -> 
 def find_unreachable_groups(state: JobState) -> set[int]:
     """Return one group of each link that still fails: the one with more failed links."""
     evidence = state.suspicion.links
-    links = [(g.id, peer) for g in state.groups for peer in g.failures.unreachable_peers]
-    if not (links or evidence.failure_count):
-        return set()
-    candidates = {group.id for group in _list_candidates(state)}
-    excluded = {group for group, peer in links if state.groups[peer].is_member} & candidates
-    if not evidence.failure_count or len(candidates) < state.settings.min_replicas:
-        return excluded  # No probes renew the other evidence.
+    candidates = {g.id for g in _list_candidates(state)} if evidence.failure_count else set()
+    if len(candidates) < state.settings.min_replicas:  # Only excluded groups probe their peers.
+        return {g.id for g in state.groups if g.is_learner and g.failures.unreachable_peers}
     recent = _iter_failed_links(state, state.now - HEAL_TIMEOUT_SECONDS)
     failed = {frozenset(link) for link in recent if candidates.issuperset(link)}
     counts = Counter(group for link in failed for group in link)

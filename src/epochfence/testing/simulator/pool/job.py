@@ -65,6 +65,8 @@ class PoolJob(Job):
         self.invariants: PoolInvariants = PoolInvariants(self)
         self.operations = Operations(self)
         self.machines: list[Machine] = []
+        self.hung_hosts: set[str] = set()
+        """Their programs hang before they open a Replica, so their groups never connect."""
         self.move_count, self.faults_end_at = 0, 0.0
         self._previous_leader: MemberProcess | None = None
         world.schedule_action(TICK_SECONDS, self._advance_rounds)
@@ -143,5 +145,7 @@ class PoolJob(Job):
             if len(round_ids) > 1:
                 for launcher in launchers:
                     launcher.stop_members()
+            elif any(launcher.host in self.hung_hosts for launcher in launchers):
+                continue
             elif round_ids == {None} and len(launchers) == self.group_size:
                 self._start_round(group, launchers)

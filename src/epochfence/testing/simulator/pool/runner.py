@@ -4,6 +4,7 @@ import traceback
 from collections.abc import Callable, Sequence
 from functools import partial
 
+from epochfence.pool.deadlines import START_SECONDS
 from epochfence.pool.machine import COLD_START_SECONDS
 from epochfence.protocol.pool import CordonMachine
 from epochfence.quorum.settings import QuorumSettings, get_majority
@@ -16,28 +17,39 @@ from epochfence.testing.simulator.world import World, connect_processes
 POLL_SECONDS = 0.1
 CONVERGENCE_SECONDS = 700.0
 """This includes the longest readmission backoff."""
+STEP_SECONDS = 60.0
+"""P5: while enough groups are healthy, no step takes longer."""
 REPLACEMENT_SECONDS = 5.0
 SETTLE_SECONDS = 8.0
 OVERLOAD_SECONDS, MAX_OVERLOAD_PAUSE_SECONDS = 50.0, 6.0
-OVERLOAD_SEED_INTERVAL = 4
+SCENARIO_SEED_INTERVAL = 4
+"""The seeds end with an overload, an isolated machine, a hung start, or none of them, in turn."""
+
+
+def _create_timeout_error(job: PoolJob, goal: str, timeout: float) -> InvariantError:
+    reasons = [service.machine.get_status().stall_reason for service in job.iter_services()]
+    positions = [(m.host, m.record.position) for m in job.machines if m.is_up]
+    text = f"no {goal} in {timeout:g} s; stall reasons: {reasons}; positions: {positions}"
+    return InvariantError("P5", text)
 
 
 def wait_until(job: PoolJob, is_done: Callable[[], object], timeout: float, goal: str) -> None:
     deadline = job.world.now + timeout
     while not is_done():
         if job.world.now > deadline:
-            reasons = [service.machine.get_status().stall_reason for service in job.iter_services()]
-            positions = [(m.host, m.record.position) for m in job.machines if m.is_up]
-            text = f"no {goal} in {timeout:g} s; stall reasons: {reasons}; positions: {positions}"
-            raise InvariantError("P5", text)
+            raise _create_timeout_error(job, goal, timeout)
         job.world.run_until(job.world.now + POLL_SECONDS)
 
 
 def wait_for_groups(job: PoolJob, group_count: int) -> None:
     """Wait until `group_count` groups have saved steps for SETTLE_SECONDS without a change."""
     invariants, since = job.invariants, dict[tuple[int, int], tuple[float, int]]()
+    committed_at = {invariants.commit_count: job.world.now}
 
     def is_settled() -> bool:
+        seconds = job.world.now - committed_at.setdefault(invariants.commit_count, job.world.now)
+        if seconds > STEP_SECONDS:
+            raise _create_timeout_error(job, "step", STEP_SECONDS)
         if (epoch := invariants.last_epoch) is None or len(epoch.groups) < group_count:
             return False
         key, now = (epoch.number, job.move_count), job.world.now
@@ -164,6 +176,22 @@ def check_overloaded_resume(job: PoolJob) -> None:
     require(job.move_count == move_count, "P6", text)
 
 
+def check_stuck_machine(job: PoolJob, *, is_isolated: bool) -> None:
+    """A spare replaces a machine that reaches only the services, or whose program hangs."""
+    machine = job.world.random.choice([m for m in job.machines if m.record.position is not None])
+    if is_isolated:
+        pairs = {(machine.host, each.host) for each in job.machines if each is not machine}
+        job.world.blocked |= pairs | {pair[::-1] for pair in pairs}
+    else:
+        assert machine.launcher is not None
+        job.hung_hosts.add(machine.host)
+        machine.launcher.stop_members()
+    timeout = job.group_size * START_SECONDS + STEP_SECONDS
+    wait_until(job, lambda: machine.record.position is None, timeout, f"spare for {machine.host}")
+    wait_for_groups(job, job.settings.group_count)
+    require(machine.record.position is None, "P5", f"{machine.host} has got a position again")
+
+
 def _check_cordon(job: PoolJob) -> None:
     """A spare replaces a cordoned machine, which a later service does not use either."""
     machine = job.world.random.choice([m for m in job.machines if m.record.position is not None])
@@ -261,12 +289,14 @@ def simulate_pool_seed(seed: int, trace: Callable[[str], None] | None = None) ->
         world.log_event("HEALTHY", None)
         _lift_cordons(job)
         wait_for_groups(job, job.settings.group_count)
-        if len(job.machines) > job.settings.group_count * job.group_size:
+        if has_spare := len(job.machines) > job.settings.group_count * job.group_size:
             _check_cordon(job)
         _check_lost_machines(job)
         _check_power_loss(job)
-        if seed % OVERLOAD_SEED_INTERVAL == 0:
+        if (scenario := seed % SCENARIO_SEED_INTERVAL) == 0:
             check_overloaded_resume(job)
+        elif has_spare and scenario < 3:
+            check_stuck_machine(job, is_isolated=scenario == 1)
     except InvariantError as error:
         failure = str(error)
     except Exception:
