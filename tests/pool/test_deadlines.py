@@ -3,6 +3,7 @@
 import dataclasses
 
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
 from pool.test_assignments import create_record, start_training
 from pool.test_positions import remove_group_from_view
 
@@ -124,3 +125,14 @@ def test_member_with_failed_links_is_replaced(is_blocked):
     remove_group_from_view(pool, 1)
     pool.run_for(1 + deadlines.ASSIGNMENT_SECONDS * is_blocked)
     assert pool.get_positions()["s0"] == 1
+
+
+@parametrize_trigger("answers_probes", False, True, "a hung start equals a slow one for 120 s")
+def test_job_at_its_minimum_gets_a_spare_within_a_minute(answers_probes):
+    pool = start_stall()
+    if not answers_probes:
+        del pool.reports["m1"]
+    pool.run_for(60)
+    if answers_probes:
+        assert "its group has not connected for" in pool.get_status("m1").detail
+    check_promise(pool.get_positions()["s0"] == 1, pool.get_positions())

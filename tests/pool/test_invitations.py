@@ -6,6 +6,7 @@ from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
 
 from epochfence.errors import RefusedError
 from epochfence.launcher.pool import invitations as invitations_module
@@ -61,3 +62,25 @@ def test_launcher_with_an_outdated_status_learns_only_its_own_service(monkeypatc
 
     asyncio.run(asyncio.wait_for(wait_for_address(), 60))
     assert receiver.quorum == (*quorum, Address("standby", 4000))
+
+
+@parametrize_trigger("host", "10.0.0.2", "10.0.0.3", "only former hosts of the pool are invited")
+def test_host_learns_of_a_standby_that_has_taken_over(monkeypatch, host):
+    recipients = []
+    monkeypatch.setattr(invitations_module, "INTERVAL_SECONDS", 0.0)
+    monkeypatch.setattr(
+        invitations_module, "send_datagrams", lambda _key, _data, hosts, _: recipients.extend(hosts)
+    )
+    settings = SimpleNamespace(quorum=(Address("10.0.0.1", 4000),), token="token", run_id="run")
+    watcher = SimpleNamespace(locator=SimpleNamespace(address=Address("standby", 4000)))
+
+    async def wait_for_datagrams():
+        task = asyncio.create_task(
+            Invitations(settings).send_invitations(watcher, lambda: ["10.0.0.2"])
+        )
+        while not (recipients or task.done()):
+            await asyncio.sleep(0.01)
+
+    asyncio.run(wait_for_datagrams())
+    assert recipients
+    check_promise(host in recipients, recipients)
