@@ -244,7 +244,7 @@ def _describe_unconfirmed_epoch(state: JobState, reconnecting: set[int]) -> str 
             return f"the next epoch cannot start: {missing}{_describe_link_faults(reconnecting)}"
     if proposal is None or state.now - proposal.proposed_at <= REPORT_DELAY_SECONDS:
         return None
-    present = proposal.confirmers | (proposal.ineligible & (responsive | state.get_voter_ids()))
+    present = membership.list_possible_confirmers(state, proposal)
     missing = find_missing_confirmation(state.create_quorum_view(), proposal.record.job, present)
     missing = describe_missing_write(state, proposal, missing)
     return f"epoch {proposal.record.number} cannot start: {missing}"

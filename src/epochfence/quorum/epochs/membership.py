@@ -252,6 +252,27 @@ def _is_proposal_valid(state: JobState, record: EpochRecord) -> bool:
     )
 
 
+def list_possible_confirmers(state: JobState, proposal: Proposal) -> set[int]:
+    """Return the groups that have synced `proposal`, or are connected and were not sent it."""
+    present = state.get_responsive_ids() | state.get_voter_ids()
+    return proposal.confirmers | (present & proposal.ineligible if proposal.recipients else present)
+
+
+def _is_proposal_withheld(state: JobState, proposal: Proposal) -> bool:
+    """Return whether `proposal` replaces disks, although the connected groups cannot confirm it.
+
+    Once it is synced, it may have started, so a later term could not count the returning disks.
+    """
+    record, job = proposal.record, proposal.record.job
+    if proposal.recipients or record.is_operation or state.store.resumed_upload:
+        return False
+    if record.number not in job.disk_epochs.values():
+        return False
+    present = list_possible_confirmers(state, proposal)
+    missing = find_missing_confirmation(state.create_quorum_view(), job, present)
+    return missing is not None and not witness.can_replace_quorum(state, job, present)
+
+
 def _send_proposal(state: JobState, proposal: Proposal) -> None:
     skipped = proposal.recipients | proposal.ineligible
     recipients = [g for g in state.groups if g.has_reported and g.id not in skipped]
@@ -326,7 +347,7 @@ def advance_membership(state: JobState) -> None:
         state.change.drop_proposal()
     if state.change.proposal is None:
         _propose_epoch(state)
-    if proposal := state.change.proposal:
+    if (proposal := state.change.proposal) and not _is_proposal_withheld(state, proposal):
         _send_proposal(state, proposal)
         if witness.confirm_epoch(state, proposal):
             _start_epoch(state, proposal.record)
