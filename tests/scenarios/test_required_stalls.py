@@ -236,7 +236,7 @@ def test_removed_group_restores_a_lost_checkpoint_from_its_memory(holders):
     check_promise(status.counters["commits"], status.stall_reason)
 
 
-@parametrize_trigger("is_proposed", False, True, "the replacements may have started that epoch")
+@pytest.mark.parametrize("is_proposed", [False, True])
 def test_original_disks_resume_after_their_replacements_are_discarded(is_proposed):
     """All three original disks and the service's log are intact, and epoch 2 never starts."""
     runner = ScenarioRunner(seed=0)
@@ -255,12 +255,4 @@ def test_original_disks_resume_after_their_replacements_are_discarded(is_propose
         sleep 60
     """)
     status = runner.job.services[0].machine.get_status()
-    if not status.counters["commits"]:
-        saved = dict(runner.job.invariants.saved)
-        runner.run_script("""
-            expect A 'stall_reason~groups 1, 2 are old or were replaced' stall_reason~--force
-            force A
-            save-steps A 0,1,2
-        """)
-        assert saved.items() < runner.job.invariants.saved.items()
-    check_promise(status.counters["commits"], status.stall_reason)
+    assert status.counters["commits"], status.stall_reason
