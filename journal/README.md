@@ -111,6 +111,11 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Logging to a full pipe](log-queue.md)
 - [Machines are a pool](machine-pool.md)
 - [An overloaded pool moved live machines](overloaded-pool-moved-machines.md)
+- [A position has a deadline for progress](pool-position-deadline.md)
+- [A machine that could not train kept its position](stuck-machine-kept-position.md)
+- [The pool stopped the standby with the newest log](pool-stopped-newest-log.md)
+- [Proposed replacements blocked a recovery](proposed-replacements-blocked-recovery.md)
+- [The pool displaced working machines, and ignored a vacancy's domain](pool-displaced-working-machines.md)
 - [The pool's planner was quadratic](pool-planner-was-quadratic.md)
 - [Monitoring](monitoring.md)
 - [One loop starts and stops a pool's groups](one-loop-in-the-pool-launcher.md)

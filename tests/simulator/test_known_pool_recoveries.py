@@ -1,7 +1,6 @@
-"""Known issues of simulated pools after a power loss or a partition."""
+"""Simulated pools resume after a power loss."""
 
 import pytest
-from jobs.known_issues import check_promise, parametrize_trigger
 
 from epochfence.pool.machine import COLD_START_SECONDS
 from epochfence.protocol.pool import CordonMachine, MachineRecord
@@ -17,7 +16,7 @@ from epochfence.testing.simulator.store import STORE_URL
 from epochfence.testing.simulator.world import World, connect_processes
 
 
-@parametrize_trigger("is_cordoned", False, True, "only a machine with a position votes")
+@pytest.mark.parametrize("is_cordoned", [False, True])
 def test_pool_resumes_when_all_its_disks_return(is_cordoned):
     world = World(0, None)
     job = PoolJob(world, QuorumSettings(3, 2), group_size=1, service_count=1)
@@ -36,7 +35,7 @@ def test_pool_resumes_when_all_its_disks_return(is_cordoned):
     start_everything(job, 2.0)
     world.run_until(world.now + 70)
     reason = job.get_active_service().machine.get_status().stall_reason
-    check_promise(job.invariants.saved_step > saved_step + 2, reason)
+    assert job.invariants.saved_step > saved_step + 2, reason
 
 
 @pytest.mark.parametrize("kept_disk_count", [0, 1])
