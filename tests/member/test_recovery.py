@@ -6,6 +6,7 @@ from contextlib import closing
 
 import pytest
 from jobs.job import Job
+from jobs.known_issues import check_promise, parametrize_trigger
 from jobs.support import wait_for_result
 
 from epochfence.protocol.records import ProgressRecord, get_lineage_id
@@ -304,7 +305,8 @@ def get_acknowledged_step(node: Node) -> int:
     return progress.load().acknowledgement.value.step
 
 
-def test_force_drops_a_corrupt_acknowledgement_that_no_report_refutes(tmp_path):
+@parametrize_trigger("is_forced", True, False, "a corrupt result looks like a changed apply_update")
+def test_two_groups_replace_a_corrupt_acknowledgement_that_no_report_refutes(tmp_path, is_forced):
     with Job(tmp_path, group_count=2) as job:
         job.start_all()
         job.wait_for_step(1)
@@ -318,7 +320,14 @@ def test_force_drops_a_corrupt_acknowledgement_that_no_report_refutes(tmp_path):
         job.restart(empty_disk, wipe=True)
         job.start(service)
         job.force_stall("only 1 groups with intact data directories persisted it")
-        job.force_stall("no group reproduces its checksum")
+        reason = "no group reproduces its checksum"
+        if is_forced:
+            job.force_stall(reason)
+        else:
+            status = job.wait_until(
+                lambda s: reason in (s.stall_reason or "") or (s.saved_step or 0) >= step
+            )
+            check_promise((status.saved_step or 0) >= step, status.stall_reason)
         job.wait_for_step(step + 3)
 
 

@@ -7,7 +7,7 @@ from epochfence.testing.simulator.job import AUDITED_SEEDS, FIRST_STORE_SEED, MA
 QUICK_SEED_COUNT = 400
 BATCH_SIZE = 50
 STORE_BATCH_SIZE = 30
-REPEATED_FORCE_SEEDS = (295, 7_000_031)
+REPEATED_FORCE_SEEDS = (295, 2481, 7_000_031)
 
 
 @pytest.mark.parametrize("first_seed", range(0, QUICK_SEED_COUNT, BATCH_SIZE))
