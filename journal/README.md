@@ -178,6 +178,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [The fixed global batch and the streams, measured end to end](fixed-batch-measurements.md)
 - [The independent promise check](promise-check.md)
 - [The reference deployment](reference-deployment.md)
+- [The restored fault tests](restored-fault-tests.md)
 - [What the simulator may exempt](simulator-exemptions.md)
 
 ## Bugs
