@@ -634,6 +634,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### Other
 
+- [A running group that lacked a rank did not vote](incomplete-running-group-did-not-vote.md)
 - [A spare started a position that was revoked](spare-started-revoked-position.md)
 - [The disk of a cordoned machine did not vote](left-disk-did-not-vote.md)
 - [One machine's failures ended the launchers of healthy machines](faulty-machine-ended-healthy-launchers.md)

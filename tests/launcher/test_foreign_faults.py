@@ -181,3 +181,24 @@ def test_cordon_waits_for_a_step_that_outlasts_the_drain_timeout(workspace):
     pool.wait_for_state(spare, "training")
     after = wait_for_steps(pool.quorum, 0, 1, 2).counters
     assert after["aborted_attempts"] == before["aborted_attempts"]
+
+
+def test_cordoned_machine_votes_in_a_stall_and_then_takes_its_position_again(workspace):
+    pool = start_pool(workspace, 3, 1, 0)
+    cordoned, lost = pool.find_name(2), pool.find_name(1)
+    pool.run_command("cordon", pool.get_id(cordoned), "--force")
+    pool.kill_machine(lost)
+    pool.launchers[cordoned].wait_for_matches("group 2: its disk votes")
+    pool.run_command("uncordon", pool.get_id(cordoned))
+    pool.launchers[cordoned].wait_for_matches("started rank", 2)
+    pool.start_machine(lost)
+    wait_for_steps(pool.quorum, 0, 1, 2)
+
+
+def test_launcher_votes_for_a_group_that_loses_a_rank_while_no_service_is_active(workspace):
+    pool = start_pool(workspace, 1, 2, 0, "--silence-timeout=5", minimum=1)
+    leader, lost = pool.launchers[pool.find_name(0)], pool.find_name(1)
+    pool.service.process.kill()
+    pool.service.wait_for_exit()
+    pool.kill_machine(lost)
+    leader.wait_for_matches("its disk votes")

@@ -1,6 +1,7 @@
 """The disk of an incomplete group reports and syncs proposals, but joins no epoch."""
 
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
 from msgspec.structs import replace
 
 from epochfence.group.context import CloseSession, Persist, SendToService
@@ -75,6 +76,21 @@ def test_cordoned_disk_votes_after_a_power_loss(spare_count, is_log_lost):
     wait_until(job, lambda: job.invariants.saved_step > saved_step + 1, 60, "saved steps")
     wait_for_groups(job, 2 + spare_count)
     assert cordoned.record.cordon and cordoned.record.position is None
+
+
+@parametrize_trigger("is_cordoned", False, True, "an empty leader displaces its group's voter")
+def test_left_disk_votes_beside_a_replacement_that_was_in_no_epoch(is_cordoned):
+    job = create_stopped_job()
+    (previous,) = (machine for machine in job.machines if machine.record.position == 4)
+    cordon = Cordon("operator", "a fan") if is_cordoned else None
+    previous.record = replace(previous.record, position=None, cordon=cordon)
+    replacement = job.add_machine()
+    replacement.record = replace(replacement.record, position=4, job_id=previous.record.job_id)
+    job.service_disks[0].clear()
+    saved_step = job.invariants.saved_step
+    start_everything(job, 1.0)
+    job.world.run_until(job.world.now + 60)
+    check_promise(job.invariants.saved_step > saved_step + 1)
 
 
 def test_replaced_disk_of_a_cordoned_machine_does_not_vote():

@@ -718,6 +718,7 @@ class GroupSupervisor:
         watcher, started_at = self._watcher, time.monotonic()
         complete_at, warn_at = started_at, started_at + NO_REPLICA_WARNING_SECONDS
         exit_deadline, silence_timeout = math.inf, self._settings.silence_timeout
+        voting_at = started_at
         self._starts.record_start(started_at)
         while True:
             running = [p.exited for p in self._processes.values() if not p.exited.done()]
@@ -758,6 +759,10 @@ class GroupSupervisor:
                     self._has_left = watcher.has_group_left(self.group)
                 if self._is_drain_confirmed and (hung_rank := self._find_unreleased_rank()):
                     return f"rank {hung_rank} was still in a step --silence-timeout after its drain"
+            if not self._withholds_vote:
+                voting_at = time.monotonic()
+            elif time.monotonic() - voting_at > silence_timeout:
+                return f"it lacked a rank for {silence_timeout:g} s, while no service was active"
             if fault := await self._find_start_hang():
                 return fault
             if time.monotonic() > warn_at:
@@ -773,6 +778,13 @@ class GroupSupervisor:
                 self._log_event(logging.INFO, "draining, since a rank left before the group formed")
                 await self.drain_ranks(self._settings.drain_timeout)
             await asyncio.wait(running, timeout=CHECK_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+
+    @property
+    def _withholds_vote(self) -> bool:
+        """An incomplete group's leader sends no vote, which a standby may need to take over."""
+        if self.rendezvous is None or self._watcher.has_recent_status or self._is_finished:
+            return False
+        return any(each.has_lost_rank and each.is_open for each in self._read_programs())
 
     async def _find_start_hang(self) -> str | None:
         now, programs = time.monotonic(), self._read_programs()

@@ -239,10 +239,12 @@ class Replica:
                 close_position=None,
                 has_left=False,
                 is_released=False,
+                has_lost_rank=False,
                 needs_restart=False,
                 awaited_run_number=previous.next_run_number,
             )
             runtime.executor.on_released = self._record_release
+            runtime.executor.on_group_changed = self._record_group_change
             resources.callback(self._record_close, runtime)
             self._runtime, self._identity = runtime, runtime.executor.identity
             runtime.send_reply(self._inputs.create_declaration())
@@ -291,6 +293,10 @@ class Replica:
         stages = release.commit.stages if release and release.commit else ()
         is_current_stage = self._has_joined and stages[-1:] == (self._stage,) and step < final_step
         return is_current_stage or step == final_step or step <= self._computed_step
+
+    def _record_group_change(self, has_lost_rank: bool) -> None:
+        if self.settings.rank == 0:
+            self._program.update_state(has_lost_rank=has_lost_rank)
 
     def _record_release(self, release: Release) -> None:
         self._program.update_state(is_released=True)

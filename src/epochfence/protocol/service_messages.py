@@ -457,6 +457,8 @@ class Ping(Message, frozen=True):
     stall_reason: str | None = None
     standbys: tuple[Address, ...] = ()
     """From a leader: where else a rank may ask for the next leader's address."""
+    has_lost_rank: bool = False
+    """From a leader: its group was complete, and now lacks a rank."""
 
 
 class Propose(Message, frozen=True):

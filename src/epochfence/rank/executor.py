@@ -101,6 +101,8 @@ class RankExecutor:
         self.release: messages.Release | None = None
         self.released = threading.Event()
         self.on_released: Callable[[messages.Release], None] = lambda release: None
+        self.on_group_changed: Callable[[bool], None] = lambda has_lost_rank: None
+        self._has_lost_rank = False
         """Called on the training thread, before it raises the exception of that release."""
         self._min_extension_seconds = 0.0
         self._has_finished = False
@@ -256,6 +258,9 @@ class RankExecutor:
             case messages.Ping():
                 self.trainer.stall_reason = effect.stall_reason
                 self.standbys = effect.standbys or self.standbys
+                if effect.has_lost_rank != self._has_lost_rank:
+                    self._has_lost_rank = effect.has_lost_rank
+                    self.on_group_changed(effect.has_lost_rank)
             case ranks.EnterEpoch():
                 self._enter_epoch(effect)
             case work.FetchLayout():

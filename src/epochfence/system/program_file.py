@@ -45,6 +45,8 @@ class ProgramState(msgspec.Struct, frozen=True):
     """The last Replica was drained after its loop, so it raised no MemberReleased."""
     is_signalled: bool = False
     """The process has received SIGTERM inside a Replica."""
+    has_lost_rank: bool = False
+    """Of rank 0: its group was complete, and now lacks a rank."""
     extended_until: float = 0.0
     """The end of the current `extend_deadline` block's timeout, in `time.monotonic`."""
     is_released: bool = False

@@ -23,6 +23,7 @@ if TYPE_CHECKING:
 
 TICK_SECONDS = 0.2
 VOTER_DELAY_SECONDS = 2.0
+SILENCE_TIMEOUT_SECONDS = 30.0
 
 
 @dataclass(eq=False)
@@ -64,6 +65,8 @@ class LauncherProcess(Process):
         self._vote_at = job.world.now + VOTER_DELAY_SECONDS
         self._left_voters: dict[int, VoterProcess] = {}
         self._left_vote_times: dict[int, float] = {}
+        self._voting_at = job.world.now
+        """The last tick at which its leader had all ranks, or a service was active."""
         self.schedule_action(job.world.draw_delay(), self._tick)
 
     def stop_voter(self, *, is_silent: bool = False) -> None:
@@ -137,6 +140,16 @@ class LauncherProcess(Process):
                 identity = LeaderIdentity(group, self._job.group_size, process_id, address)
                 self._left_voters[group] = VoterProcess(self._job, self.host, identity, disk)
 
+    def _restart_incomplete_group(self) -> None:
+        """Its leader sends no vote, which a standby may need to take over."""
+        service, leader = self.service, self.members[0].leader if self.members else None
+        is_reached = service and service.is_running and self.world.can_exchange(self, service)
+        has_service = service and is_reached and service.machine.state is not None
+        if has_service or not (self.round_id and leader and leader.machine.has_lost_rank):
+            self._voting_at = self.world.now
+        elif self.world.now - self._voting_at > SILENCE_TIMEOUT_SECONDS:
+            self.stop_members()
+
     def _locate_service(self) -> None:
         reachable = [s for s in self._job.iter_services() if self.world.can_exchange(self, s)]
         running = (service for service in reachable if service.is_running)
@@ -200,6 +213,7 @@ class LauncherProcess(Process):
     def _tick(self) -> None:
         self.schedule_action(TICK_SECONDS, self._tick)
         self._locate_service()
+        self._restart_incomplete_group()
         self._review_voter()
         self._review_left_voters()
         self._send_report()

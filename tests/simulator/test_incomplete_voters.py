@@ -1,6 +1,6 @@
-"""A leader that has lost a rank sends no report, and its launcher starts no voter while it runs."""
+"""A leader that has lost a rank sends no report, so its launcher stops it and votes itself."""
 
-from jobs.known_issues import check_promise, parametrize_trigger
+import pytest
 
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.testing.simulator.pool.job import PoolJob
@@ -8,7 +8,7 @@ from epochfence.testing.simulator.pool.runner import start_everything, wait_for_
 from epochfence.testing.simulator.world import World
 
 
-@parametrize_trigger("restarts_leaders", True, False, "an incomplete running group has no vote")
+@pytest.mark.parametrize("restarts_leaders", [True, False])
 def test_standby_takes_over_with_the_votes_of_incomplete_groups(restarts_leaders):
     """With min_replicas=2, a takeover needs the votes of 4 of the 5 groups."""
     world = World(0, None)
@@ -26,4 +26,4 @@ def test_standby_takes_over_with_the_votes_of_incomplete_groups(restarts_leaders
     saved_step = job.invariants.saved_step
     world.run_until(world.now + 60)
     reasons = [service.machine.get_status().stall_reason for service in job.iter_services()]
-    check_promise(job.invariants.saved_step > saved_step + 2, reasons)
+    assert job.invariants.saved_step > saved_step + 2, reasons
