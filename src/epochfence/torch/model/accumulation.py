@@ -31,6 +31,7 @@ class Accumulation(Sequence[int]):
     def _end_prologue(self) -> None:
         if self._is_in_prologue:
             self._is_in_prologue, self._buffers = False, self._state.buffers.copy_buffers()
+            self._state.buffers.record_resets()
             self._auxiliary_state = self._describe_auxiliary_state()
             self._seed_batch()  # The prologue may have drawn random numbers.
 

@@ -39,6 +39,8 @@ INTEGER_DIGESTS_KEY = "integer_digests"
 NORM_COUNTER_NAME = "num_batches_tracked"
 """Groups may run a batch norm unequally often. As in DDP, its counter is that of one group."""
 SUMMED_PREFIX = "summed_buffers."
+RESET_PREFIX = "reset_buffers."
+"""Whether a summed buffer's change is relative to zero. An update before 0.7.0 lacks the key."""
 DIVISOR_KEY = "divisor_probe"
 MAX_PIECE_BYTES = 4096
 PRIORITY_BYTES = 4
@@ -169,7 +171,9 @@ class ModelBuffers:
         declared = resolve_reductions(reductions or {}, {b.name: b.saved for b in by_name})
         for buffer in by_name:
             buffer.is_summed = declared.get(buffer.name) == "sum"
-        self._by_sum_key = {SUMMED_PREFIX + strip_wrappers(b.name): b for b in by_name}
+        self._by_name = {strip_wrappers(buffer.name): buffer for buffer in by_name}
+        self._summed = {name: b for name, b in self._by_name.items() if b.is_summed}
+        self._reset_names: set[str] = set()
         self._compared = [
             b for b in integers if b.name not in declared and b.owners[0][1] != NORM_COUNTER_NAME
         ]
@@ -239,6 +243,13 @@ class ModelBuffers:
         values = [buffer.get_live_array().copy() for buffer in self._buffers]
         return list(zip(map(replace, self._buffers), values, strict=True))
 
+    def record_resets(self) -> None:
+        """Call this before a step's batches. They share a reset, which must count only once."""
+        self._reset_names = {n for n, b in self._summed.items() if not b.get_live_array().any()}
+
+    def clear_resets(self) -> None:
+        self._reset_names = set()
+
     def collect_changes(self, batch_index: int) -> dict[str, Array]:
         changed = [b for b in self._large if not b.is_summed and b.has_changed()]
         if self._sent_large_names is None:
@@ -249,11 +260,13 @@ class ModelBuffers:
                     f"buffer {buffer.name!r} has more than {MAX_SMALL_ELEMENT_COUNT} elements and "
                     "changed in this step, but not in the first one"
                 )
-        changes = {
-            key: pack_difference(buffer.get_live_array(), buffer.saved) * FLOAT_SCALE
-            for key, buffer in self._by_sum_key.items()
-            if buffer.is_summed
-        }
+        changes = {}
+        for name, buffer in self._summed.items():
+            is_reset = name in self._reset_names
+            base = np.zeros_like(buffer.saved) if is_reset else buffer.saved
+            difference = pack_difference(buffer.get_live_array(), base)
+            changes[SUMMED_PREFIX + name] = difference * FLOAT_SCALE
+            changes[RESET_PREFIX + name] = np.array([is_reset * FLOAT_SCALE])
         if changes:
             changes[DIVISOR_KEY] = create_divisor_probe(self._group, batch_index) * FLOAT_SCALE
         if self._compared:
@@ -287,8 +300,11 @@ class ModelBuffers:
             self._check_digests(update[INTEGER_DIGESTS_KEY])
         if DIVISOR_KEY in update:
             divisor = find_divisor(update[DIVISOR_KEY] / FLOAT_SCALE)
-            for key in self._by_sum_key.keys() & update.keys():
-                add_differences(self._by_sum_key[key].saved, update[key] / FLOAT_SCALE * divisor)
+            for name, buffer in self._by_name.items():
+                if np.any(update.get(RESET_PREFIX + name, 0)):
+                    buffer.saved[...] = 0
+                if (mean := update.get(SUMMED_PREFIX + name)) is not None:
+                    add_differences(buffer.saved, mean / FLOAT_SCALE * divisor)
         for key, buffers in self._integer_entries.items():
             if key in update:
                 _unpack_integers(buffers, update[key])
