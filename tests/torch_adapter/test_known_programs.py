@@ -6,7 +6,7 @@ import sys
 import numpy as np
 import pytest
 import torch
-from jobs.known_issues import check_promise, parametrize_trigger
+from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
 from torch import nn
 from torch_adapter.local_member import LocalMember
 from torch_adapter.test_loader import create_loader
@@ -87,8 +87,18 @@ def test_evaluation_leaves_the_random_numbers_of_its_step(draw_number):
     assert len(numbers) == 1
 
 
-@parametrize_trigger("batch_count", 1, 3, "each batch's difference includes the reset")
-def test_reset_of_a_summed_buffer_counts_once(tmp_path, monkeypatch, batch_count):
+@pytest.mark.parametrize(
+    ("batch_count", "is_reset_in_batch"),
+    [
+        (1, False),
+        (3, False),
+        (1, True),
+        pytest.param(3, True, marks=mark_known_issue("each batch's difference includes the reset")),
+    ],
+)
+def test_reset_of_a_summed_buffer_counts_once(
+    tmp_path, monkeypatch, batch_count, is_reset_in_batch
+):
     model = nn.Linear(1, 1)
     model.register_buffer("usage_count", torch.zeros((), dtype=torch.int64))
     optimizer, options = torch.optim.SGD(model.parameters()), {"batches_per_step": batch_count}
@@ -101,8 +111,11 @@ def test_reset_of_a_summed_buffer_counts_once(tmp_path, monkeypatch, batch_count
         with Replica(model, optimizer, buffer_reductions={"usage_count": "sum"}) as replica:
             loader = replica.create_loader(torch.ones(64, 1), 1)
             for _, batches in replica.iter_batches(loader, 2, accumulate=True):
-                model.usage_count.zero_()
+                if not is_reset_in_batch:
+                    model.usage_count.zero_()
                 for batch in batches:
+                    if is_reset_in_batch:
+                        model.usage_count.zero_()
                     model.usage_count += 1
                     replica.backward(model(batch).mean())
                 replica.submit_gradients()
