@@ -144,6 +144,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [The record of attributes named unchanged layers](attribute-record-named-unchanged-layers.md)
 - [Trials after stale reads](stale-read-trials.md)
 - [The corpus of module attributes, on real jobs](corpus-of-module-attributes.md)
+- [The reset of a summed buffer counted once per batch](summed-buffer-reset-counted-per-batch.md)
 - [A hook or an optimizer saved steps that no replay could repeat](unreplayable-updates.md)
 - [The probe of updates missed samplers, tensors' attributes, shared values and outside modules](probe-missed-variables.md)
 - [A resume lost a parameter's gradient hook or attribute](parameter-hooks-lost.md)

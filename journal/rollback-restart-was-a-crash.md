@@ -30,3 +30,13 @@ The service's rules are unchanged.
 **Other option.** The `Release` alone does not suffice: a rank handles it on its training thread, and its launcher ends it as soon as the round ends. Writing the program file from the client's thread would race with that kill.
 
 **Test.** The same file has one test for each of the two messages, and expected failures for both costs above.
+
+## The overwritten result of an earlier stage stays open
+
+These options were analyzed, and none was built. The library cannot skip the program's code after a stage, which also runs after every crash in a later stage.
+
+| Option | Reason against it |
+|---|---|
+| Do not restart after a rollback. | The running processes would again compute the earlier loop's steps with the later loop's code. |
+| Refuse the rollback, or a read of the state after an ended stage. | A program that only evaluates there, or that checks the step's index, is correct. |
+| End that stage's loop on its own last state. | This is the right fix, also for crashes. It needs a retained checkpoint per stage that survives rollbacks and resizes, and a second heal in each restart. |
