@@ -12,7 +12,7 @@ from epochfence import ConfigurationError
 from epochfence.protocol.batch_counts import get_batch_count, parse_batch_counts, split_batch_count
 from epochfence.protocol.fixed_planning import plan_fixed_schedule, prepend_row, release_batches
 from epochfence.protocol.planning import plan_schedule
-from epochfence.protocol.records import Schedule
+from epochfence.protocol.records import FailedBatch, Schedule
 from epochfence.protocol.schedule import (
     count_batches,
     count_batches_before,
@@ -147,3 +147,21 @@ def test_lists_follow_the_shares_but_are_never_empty():
 def test_invalid_ramp_is_refused(text):
     with pytest.raises(ConfigurationError, match="batches_per_step="):
         parse_batch_counts(text)
+
+
+@pytest.mark.parametrize("is_blocking", [False, True])
+@pytest.mark.parametrize("fault", ["hung", "exited"])
+@pytest.mark.parametrize("batch_index", range(12))
+def test_suspect_of_any_step_keeps_its_step_in_a_reproducible_job(batch_index, fault, is_blocking):
+    """A suspect belongs to a later step once the service has dropped an adopted one."""
+    counts = parse_batch_counts("4")
+    schedule = plan_fixed_schedule(Schedule(), 4, [0, 1, 2, 3], counts, is_reproducible=True)
+    rows = [get_batch_lists(schedule, step) for step in (4, 5, 6)]
+    schedule = plan_fixed_schedule(schedule, 7, [0, 1, 2, 3], counts, is_reproducible=True)
+    for row in reversed(rows):
+        schedule = prepend_row(schedule, row)
+    suspect = FailedBatch(batch_index, (1,), 4 + batch_index // 4, fault, is_blocking)
+    schedule = msgspec.structs.replace(schedule, suspects=(suspect,))
+    schedule = plan_fixed_schedule(schedule, 4, [0, 3], counts, is_reproducible=True)
+    batch_indexes = [list_batches(schedule, step) for step in range(4, 9)]
+    assert batch_indexes == [list(range(first, first + 4)) for first in range(0, 20, 4)]

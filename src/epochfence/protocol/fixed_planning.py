@@ -183,10 +183,12 @@ def plan_fixed_schedule(
     has_hung = any(batch.step == first_step and batch.fault == "hung" for batch in failures)
     distance = find_replacement_distance(failures, previous, first_step)
     distance = None if is_reproducible else distance
+    # A suspect of a later step keeps its position among the batches of a reproducible job.
+    ordered = set(sorted(unassigned)[row.free_count :]) - old_batches if is_reproducible else set()
     deferred = []
-    for index in sorted(unassigned.intersection(suspects)):
+    for index in sorted(unassigned.intersection(suspects) - ordered):
         suspect = suspects[index]
-        is_due = index in old_batches or suspect.is_blocking
+        is_due = is_reproducible or index in old_batches or suspect.is_blocking
         is_due &= is_reproducible or _is_retried_at_once(suspect, first_step, has_hung)
         if is_due and row.free_count:
             candidates = row.list_candidates(suspect)
@@ -194,7 +196,7 @@ def plan_fixed_schedule(
         else:
             deferred.append(suspect)
 
-    unassigned.difference_update(suspects)
+    unassigned.difference_update(suspects.keys() - ordered)
     moved = [] if distance is not None else sorted(unassigned & old_batches)[: row.free_count]
     pool = _Pool(released, unassigned.difference(moved))
     if distance is not None:

@@ -142,7 +142,9 @@ def _get_earliest_change(state: JobState, members: list[Group]) -> float:
     if len(members) < state.settings.min_replicas and any(
         group.is_learner and not _is_ready(state, group) for group in state.groups
     ):
-        quiet_seconds = ARRIVAL_QUIET_SECONDS if state.epoch else FIRST_EPOCH_QUIET_SECONDS
+        # A start is no outage, and a group that misses its first steps loses its local state.
+        is_start = state.epoch is None or (not members and state.history.has_stopped_in_order)
+        quiet_seconds = FIRST_EPOCH_QUIET_SECONDS if is_start else ARRIVAL_QUIET_SECONDS
         earliest = max(
             earliest, state.change.arrivals.get_deadline(quiet_seconds, ARRIVAL_LIMIT_SECONDS)
         )

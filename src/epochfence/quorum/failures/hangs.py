@@ -156,6 +156,8 @@ def _remove_busy_group(state: JobState, group: Group, seconds: float, role: Role
     # A slow batch is no bad batch, so an attempt counts only once the group is hung. That takes
     # long in a first computation, whose batch would meanwhile hang one successor after another.
     has_failed = role is Role.HUNG or not group.session.gradient_layouts
+    # A group that waits for its disk or its all-reduce is not in the program's code.
+    has_failed &= group.session.get_busy_seconds() >= min(LATE_SECONDS, seconds / 2)
     if role is Role.LATE:
         batch_index = find_computed_batch(state, state.schedule, state.saved_step + 1, group.id)
         state.suspicion.record_late_batch(group.id, None if has_failed else batch_index)
@@ -172,12 +174,9 @@ def _extend_start_limit(state: JobState, group: Group) -> None:
 
 
 def _is_resuming_after_stop(state: JobState) -> bool:
-    """Return whether no process has computed since a planned stop, which checkpoints its step."""
-    commit = state.commit
-    if commit is None or any(group.session.gradient_layouts for group in state.groups):
-        return False
-    has_checkpoint = commit.has_head_checkpoint or commit.checkpoint == commit.value.snapshot
-    return commit.is_final or (has_checkpoint and commit.value.step > 0)
+    """Return whether no process has computed since a planned stop."""
+    has_computed = any(group.session.gradient_layouts for group in state.groups)
+    return state.history.has_stopped_in_order and not has_computed
 
 
 def _get_start_limit(state: JobState, group: Group, job_hang_limit: float) -> float:

@@ -73,6 +73,14 @@ class JobHistory:
     def logged_commit(self) -> CommitRecord | None:
         return self.rollback.parent_commit if self.rollback else self.commit
 
+    @property
+    def has_stopped_in_order(self) -> bool:
+        """A planned stop checkpoints its step. A regular checkpoint looks the same."""
+        if (commit := self.commit) is None:
+            return False
+        has_checkpoint = commit.has_head_checkpoint or commit.checkpoint == commit.value.snapshot
+        return commit.is_final or (has_checkpoint and commit.value.step > 0)
+
     def begin_rollback(
         self, point: RestorePoint, skipped_batches: tuple[int, int], parent_id_offset: int
     ) -> None:
