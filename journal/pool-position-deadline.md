@@ -29,6 +29,8 @@ These are single runs of the tester's scripts, seven at a time on four cores, wi
 | A machine reaches only the service | 42 s |
 | The spare's program hangs before its Replica | 120 s |
 
+In the same job, a spare whose start took 100 s kept its position beside another spare, and so did a machine that evaluated for 160 s between two stages.
+
 **Costs and limits.** The last case misses the 60 s of P5, since it equals a slow start. A healthy machine whose start takes over 120 s in a stall, or 300 s otherwise, and also five times as long as every other start, is exchanged once or more. A group of N machines without a distinguishing sign may need N timeouts. A new service restarts the clocks.
 
 **Not built.** Each standby that launchers reach may still move machines while no service works. A rule for one standby needs their agreement, which a partition prevents. The machines' fence and their preference for one service remain the protection.
