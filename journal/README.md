@@ -718,6 +718,9 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A member kept an address that its machine had lost](member-kept-lost-address.md)
 - [A launcher as PID 1 left zombies](pid-1-left-zombies.md)
 - [A jump of the clock counted as an outage](clock-jump-counted-as-outage.md)
+- [A hung disk was blamed on healthy batches](hung-disk-blamed-batches.md)
+- [A reproducible job moved a suspect batch](reproducible-job-moved-suspect.md)
+- [A resume started without a slightly late group](resume-omitted-late-group.md)
 - [An admitted rank installed an older snapshot](admitted-rank-installed-an-older-snapshot.md)
 - [An aggregator admitted a member of another run](aggregator-admitted-other-run.md)
 - [An aggregator's fault removed the groups behind it](aggregator-fault-removed-children.md)
