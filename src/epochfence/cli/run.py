@@ -88,7 +88,7 @@ def run_members(
         typer.Option(
             "--data-dir",
             envvar="EPOCHFENCE_DATA_DIR",
-            help="Stores the job, or resumes it. Default: a new directory in ./.epochfence.",
+            help="Stores or resumes the job. A whole job defaults to a new one in ./.epochfence.",
         ),
     ] = None,
     selected_groups: Annotated[
@@ -217,7 +217,7 @@ def run_members(
     ] = None,
     standbys: Annotated[
         int,
-        typer.Option(min=0, max=7, help="Machines 1 to this run a standby of the quorum service."),
+        typer.Option(min=0, max=7, help="This many machines run a standby of the quorum service."),
     ] = 2,
     http: options.HttpOption = None,
     certificate_file: options.HttpCertificateOption = None,

@@ -19,7 +19,7 @@ def run_simulation(
     trace: Annotated[bool, typer.Option(help="Print every event of the first seed alone.")] = False,
     is_pool: Annotated[bool, typer.Option("--pool", help="Simulate jobs on a pool.")] = False,
 ) -> None:
-    """Run the production state machines under seeded faults, and check every promise."""
+    """Run the production state machines under seeded faults, and check their invariants."""
     from epochfence.testing.simulator import simulate_seed, simulate_seeds
     from epochfence.testing.simulator.pool import simulate_pool_seed
 

@@ -443,6 +443,7 @@ class Replica:
     def iter_steps(self, final_step: int, *, accumulate: bool = False) -> Iterator[Step]:
         """Yield the steps to compute, until step `final_step` is saved and `state` equals it.
 
+        If the job is already past `final_step`, `state` equals a later saved step.
         With `accumulate`, call `accumulate_gradients` for each of `Step.batch_indexes`, and then
         `submit_gradients`. Otherwise a step is yielded once per batch that this group has in it.
         The iterator can be resumed after a StepRefusedError.
