@@ -440,6 +440,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### PyTorch and data loading
 
+- [A rollback restarted a noisy program twice](noisy-rollback-restarted-twice.md)
 - [The ranks of one warm-up got different inputs](ranks-repeated-different-inputs.md)
 - [An evaluation's random draws made healthy groups fail the audit](evaluation-failed-the-audit.md)
 - [`verify` reported a stream's cursors as undeclared state](verify-compared-stream-cursors.md)

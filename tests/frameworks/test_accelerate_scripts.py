@@ -352,7 +352,9 @@ def count_processes(script, trains):
     return training.accelerator.num_processes
 
 
-EMPTY_DISK = pytest.mark.xfail(strict=True, reason="neither the service nor group 1 knows the job")
+EMPTY_DISK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="neither the service nor group 1 knows the job"
+)
 
 
 @pytest.mark.parametrize("group", [0, pytest.param(1, marks=EMPTY_DISK)])
