@@ -1,7 +1,7 @@
 """Admissions of a learner that is slower than the job, and by a service with a slow disk."""
 
 import pytest
-from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
+from jobs.known_issues import check_promise, mark_known_issue
 from msgspec.structs import replace
 from scenarios.scripted_job import create_value, recover_job
 from scenarios.test_service_messages import start_learner
@@ -157,7 +157,7 @@ def test_status_marks_the_learner_whose_link_slows_the_job():
     assert [transfer.is_falling_behind for transfer in job.get_status().transfers] == [True]
 
 
-@parametrize_trigger("lag", 5, 100, "a learner keeps its snapshot when the job stalls")
+@pytest.mark.parametrize("lag", [5, 100])
 def test_stalled_job_does_not_wait_for_a_long_replay(lag):
     """The learner needs 4 s per update, and as long for the copy of a newer snapshot."""
     cluster = SlowLinkJob(4, lag=1)
@@ -173,3 +173,20 @@ def test_stalled_job_does_not_wait_for_a_long_replay(lag):
         cluster.advance_groups()
         job.run_tick()
     check_promise(LEARNER in job.epoch.groups, (cluster._learner_step, job.next_step))
+
+
+@pytest.mark.parametrize(
+    ("killed_groups", "shard_bytes", "abort_count"),
+    [((1, 2), 1000, 1), ((1, 2), 60_000, 0), ((), 1000, 0), ((0, 1, 2), 1000, 0)],
+    ids=["stalled", "large-state", "running", "no-head-holder"],
+)
+def test_replay_is_abandoned_only_for_a_faster_copy(killed_groups, shard_bytes, abort_count):
+    cluster = SlowLinkJob(4, lag=1)
+    job, cluster.advance_members = cluster.job, lambda: None
+    for _ in range(100):
+        job.acknowledge_step(value=create_value(job.next_step))
+    job._machine.state.checkpoints.record_sizes(shard_bytes=shard_bytes, update_bytes=1000)
+    job.kill_groups(*killed_groups)
+    deadline = job.now + 25
+    job.wait_until(lambda: job.now > deadline, cluster.advance_groups)
+    assert len(job.get_messages(messages.AbortTransfers, LEARNER)) == abort_count

@@ -32,6 +32,10 @@ LEGACY_ROLLBACK_REASON = "loads a restore point"
 """A log from before version 0.6.0 has this `reason` in place of `is_rollback`."""
 SILENCE_TIMEOUTS = 4
 """Heartbeat timeouts before an abort. A copy delays the learner's heartbeats and blocks no step."""
+MAX_STALLED_REPLAY_SECONDS = 15.0
+"""A stalled job waits for a shorter replay, whatever a new copy would take."""
+REPLAY_COPY_RATIO = 2
+"""A replay is abandoned only if its remaining updates are this many times as large as the state."""
 
 
 def is_below_minimum(state: JobState) -> bool:
@@ -264,6 +268,24 @@ def _is_silent(state: JobState, group: Group) -> bool:
     return silence > SILENCE_TIMEOUTS * state.settings.heartbeat_timeout
 
 
+def _is_copy_faster(state: JobState, group: Group) -> bool:
+    """Return whether a stalled job gets the learner `group` much sooner by a copy of the head."""
+    assert state.head is not None
+    heal, table = group.heal, state.checkpoints
+    if not (update_seconds := heal.get_mean_update_seconds()) or not heal.progress_marker[0]:
+        return False
+    lag_steps = state.saved_step - heal.progress_marker[1]
+    return (
+        lag_steps * update_seconds > MAX_STALLED_REPLAY_SECONDS
+        and lag_steps * max(1, table.update_bytes) > REPLAY_COPY_RATIO * table.shard_bytes
+        and state.head.snapshot not in (heal.snapshot, heal.failed_snapshot)
+        and state.commit is not None
+        and not state.history.rollback
+        and is_below_minimum(state)
+        and bool(checkpoints.get_head_holders(state))
+    )
+
+
 def _announce_transfers(state: JobState, learners: list[Group]) -> None:
     if len(learners) > MAX_ANNOUNCEMENTS_PER_ADVANCE:
         learners = sorted(learners, key=lambda group: group.heal.announced_at)
@@ -296,6 +318,9 @@ def advance_transfers(state: JobState) -> None:
             abort_transfers(state, [group], "the learner is silent")
         elif state.now - heal.progressed_at > LEASE_SECONDS and group.position:
             abort_transfers(state, [group], f"no progress for {LEASE_SECONDS:g} s")
+            heal.retain_snapshot(None)
+        elif _is_copy_faster(state, group):
+            abort_transfers(state, [group], "the stalled job needs a copy of its last step")
             heal.retain_snapshot(None)
         elif _is_announcement_outdated(state, group) and state.has_reached(
             heal.announced_at + SOURCE_UPDATE_SECONDS
