@@ -14,9 +14,9 @@ so that the release follows a head checkpoint on the working disks. That timeout
 **Cost.** Such a drain or stop discards the stage's unsaved first step, also if the disk was only slow. The process on the hung disk is
 released, but exits only after its sync or a second signal.
 
-**Open.** No fix was attempted for these two cases.
+**Open** until [writes got a deadline](checkpoint-write-deadline.md):
 
 - A write is overdue only after half of its holders have finished. Before that, hung disks look like a large checkpoint.
 - A rollback still waits. Its fork needs a checkpoint on the same disk, so a timeout would only move the stall.
 
-**Tests.** `tests/scenarios/test_last_checkpoints.py`: those that call `block_base_checkpoint`. Two are expected failures for the open cases.
+**Tests.** `tests/scenarios/test_last_checkpoints.py`: those that call `block_base_checkpoint`.

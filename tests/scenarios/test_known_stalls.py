@@ -174,8 +174,7 @@ def test_single_group_resumes_from_the_checkpoint_after_a_corrupt_step(service):
     check_promise(saved_step > 5, saved_step)
 
 
-@parametrize_trigger("has_export", False, True, "a rollback waits for an export of a lost step")
-def test_rollback_of_a_job_with_missing_data_starts(has_export):
+def start_job_with_missing_data():
     runner = ScenarioRunner(seed=0)
     runner.run_script("""
         job group_count=3 min_replicas=2 checkpoint_interval=3 has_distinct_states=true
@@ -189,10 +188,36 @@ def test_rollback_of_a_job_with_missing_data_starts(has_export):
         force A
         sleep 5
     """)
+    return runner
+
+
+def request_export(runner):
+    service = runner.job.services[0]
+    runner.job.operator._send_command(service, messages.RequestSnapshot(), lambda _: None)
+
+
+def test_rollback_waits_for_an_export_whose_data_an_absent_group_may_have():
+    request_export(runner := start_job_with_missing_data())
+    runner.run_script("kill 2\nroll-back A 0\nsleep 30")
+    assert "waiting until a running export ends" in get_status(runner).operation
+
+
+@pytest.mark.parametrize("has_export", [False, True])
+def test_rollback_of_a_job_with_missing_data_starts(has_export):
+    runner = start_job_with_missing_data()
     if has_export:
-        service = runner.job.services[0]
-        runner.job.operator._send_command(service, messages.RequestSnapshot(), lambda _: None)
+        request_export(runner)
     runner.run_script("roll-back A 0\nsleep 10")
     operation = runner.job.services[0].machine.get_status().operation
     check_promise("waiting until a running export ends" not in (operation or ""), operation)
     runner.run_script("wait-result 'is complete'")
+
+
+def test_status_names_the_export_for_which_a_rollback_waits():
+    job = start_job(2, 2)
+    job.finish_checkpoint()
+    job.send_message(EXPORT_CONNECTION + 2, messages.ClaimExports(1, 600.0))
+    job.send_message(EXPORT_CONNECTION, messages.RequestSnapshot())
+    job.send_message(EXPORT_CONNECTION + 1, messages.RollBackJob("job", 4))
+    job.run_for(1)
+    assert "it reads step 10; the launcher of group 1 writes" in job.get_status().operation

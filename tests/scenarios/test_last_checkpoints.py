@@ -1,7 +1,7 @@
 """A run ends on a checkpoint, and the next one saves no step that depends on an older one."""
 
 import pytest
-from jobs.known_issues import check_promise, parametrize_trigger
+from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
 from msgspec.structs import replace
 from scenarios.test_runs import SEED_COUNT, ProgramRunner
 
@@ -338,7 +338,10 @@ def test_drain_aborts_no_step_if_all_base_checkpoint_writes_are_slow(monkeypatch
     """)
 
 
-@parametrize_trigger("slow_groups", [2], [1, 2], "a write is overdue only once half have finished")
+@pytest.mark.parametrize(
+    "slow_groups",
+    [[2], [1, 2], pytest.param([0, 1, 2], marks=mark_known_issue("no disk shows a usual time"))],
+)
 def test_drain_ends_for_any_number_of_hung_base_checkpoint_writes(monkeypatch, slow_groups):
     runner = block_base_checkpoint(monkeypatch, slow_groups)
     runner.job.operator.drain_group(0, force=True)
@@ -346,9 +349,71 @@ def test_drain_ends_for_any_number_of_hung_base_checkpoint_writes(monkeypatch, s
     check_promise(runner.job.operator.drain_results)
 
 
-@parametrize_trigger("write_seconds", 10, 10_000, "a rollback waits for a hung base checkpoint")
+@parametrize_trigger("write_seconds", 10, 10_000, "a fork needs a write on the hung disk")
 def test_rollback_starts_during_a_base_checkpoint(monkeypatch, write_seconds):
     runner = block_base_checkpoint(monkeypatch, write_seconds=write_seconds)
     runner.run_script("roll-back A 0\nsleep 120")
     result = runner.job.operations.clients[-1].result
     check_promise(result and result.is_successful, result)
+
+
+def test_rollback_names_a_hung_writer_and_succeeds_after_a_shrink(monkeypatch):
+    block_base_checkpoint(monkeypatch).run_script("""
+        roll-back A 0
+        sleep 55
+        wait-result 'the checkpoint write of group 2 has taken over'
+        resize A 2 2
+        wait-result 'is complete'
+        roll-back A 0
+        wait-result 'is complete'
+    """)
+
+
+def start_second_run(monkeypatch, group_count, slow_groups, write_seconds):
+    runner, groups = ProgramRunner(0, monkeypatch), ",".join(map(str, range(group_count)))
+    runner.run_script(f"""
+        job group_count={group_count} min_replicas=2 final_step=5
+        {RESTART_DURING_LAST_CHECKPOINT.replace("0,1,2 30", "0,1,2 6").replace("0,1,2", groups)}
+    """)
+    for group in slow_groups:
+        delay_new_checkpoint_files(runner, group, write_seconds)
+    return runner
+
+
+@pytest.mark.parametrize(
+    ("group_count", "slow_groups"),
+    [(3, [2]), (3, [0]), (5, [3, 4]), (5, [2, 3, 4]), (5, [0, 1, 2])],
+)
+def test_base_checkpoint_of_hung_disks_is_reassigned(monkeypatch, group_count, slow_groups):
+    runner = start_second_run(monkeypatch, group_count, slow_groups, 10_000)
+    runner.run_script("sleep 130\nexpect A saved_step=6")
+
+
+@pytest.mark.parametrize("slow_groups", [[1, 2], [0, 1, 2]])
+def test_base_checkpoint_of_slow_required_disks_completes(monkeypatch, slow_groups):
+    start_second_run(monkeypatch, 3, slow_groups, 100).run_script(
+        "sleep 220\nexpect A saved_step=6"
+    )
+
+
+def test_write_deadline_grows_with_the_state(monkeypatch):
+    """A stripe of 1 GB may take 260 s."""
+    runner = block_base_checkpoint(monkeypatch, [1, 2])
+    runner.job.services[0].machine.state.checkpoints.record_sizes(shard_bytes=10**9)
+    runner.job.operator.drain_group(0, force=True)
+    runner.run_script("sleep 250")
+    assert not runner.job.operator.drain_results
+    runner.run_script("sleep 50")
+    assert runner.job.operator.drain_results
+
+
+def test_last_checkpoint_waits_for_a_slow_majority(monkeypatch):
+    runner = ProgramRunner(0, monkeypatch)
+    runner.run_script("""
+        job group_count=3 min_replicas=2 final_step=5
+        start A,0,1,2
+        wait A saved_step=4
+    """)
+    for group in (1, 2):
+        delay_new_checkpoint_files(runner, group, 100)
+    runner.run_script("sleep 95\nwait-finished 0,1,2 5\nexpect-copies 5 3")

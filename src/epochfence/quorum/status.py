@@ -44,6 +44,7 @@ from epochfence.quorum.replication.checkpoints import get_head_holders, lacks_ba
 from epochfence.quorum.state import Group, JobState, format_groups
 from epochfence.quorum.state.group import Role
 from epochfence.quorum.state.heal import RECONNECT_SECONDS
+from epochfence.quorum.state.operation import JobOperation
 from epochfence.quorum.steps.audit import find_audit_failure
 from epochfence.quorum.steps.quarantine import describe_blocking_batch
 from epochfence.quorum.steps.speeds import describe_stragglers
@@ -355,9 +356,19 @@ def _create_transfer_status(
     )
 
 
+def _describe_awaited_exports(state: JobState, operation: JobOperation) -> str:
+    text = f"{operation.command}: waiting until a running export ends or is stopped"
+    leases = filter(None, map(state.readers.leases.get, operation.export_heard_at))
+    if steps := sorted({lease.snapshot.step for lease in leases}):
+        text += f"; it reads step {', '.join(map(str, steps))}"
+    if (group := state.readers.get_exporting_group(state.now)) is not None:
+        text += f"; the launcher of group {group} writes the periodic exports"
+    return text
+
+
 def _describe_operation(state: JobState) -> str | None:
     if state.operation and state.operation.waits_for_export(state.readers.leases):
-        return f"{state.operation.command}: waiting until a running export ends or is stopped"
+        return _describe_awaited_exports(state, state.operation)
     if (resize := state.requested_resize) is None:
         return str(state.operation.command) if state.operation else None
     absent = set(range(resize.group_count)) - state.get_responsive_ids()

@@ -19,8 +19,9 @@ from epochfence.quorum.epochs.resizing import (
     find_missing_resize_quorum,
     is_surplus_needed,
 )
+from epochfence.quorum.formatting import format_groups
 from epochfence.quorum.lifecycle import departures, runs
-from epochfence.quorum.replication import transfers
+from epochfence.quorum.replication import checkpoints, transfers
 from epochfence.quorum.state import JobState
 from epochfence.quorum.state.epoch_change import Proposal
 from epochfence.quorum.state.group import Role
@@ -28,6 +29,7 @@ from epochfence.quorum.state.operation import EXPORT_SILENCE_SECONDS, JobOperati
 
 RUN_ENDED_REASON = "the run has ended or is ending; start the job with a later final step first"
 QUORUM_TIMEOUT_SECONDS = 10.0
+MISSING_DATA_SECONDS = 10.0
 SYNC_TIMEOUT_SECONDS = 3.0
 """The members save no step while a resize's proposal waits for its syncs."""
 
@@ -155,6 +157,36 @@ def _advance_resize(state: JobState, operation: JobOperation, command: Resize) -
         fail_operation(state, missing)
 
 
+def _list_unreadable_exports(state: JobState) -> set[int]:
+    """Return the connections that export a head of which no group has all parts.
+
+    An absent group may still return with those parts, so the export's own timeout applies then.
+    """
+    if state.head is None or checkpoints.get_head_holders(state):
+        return set()
+    heals = [group.heal for group in state.groups if group.heal.get_missing_data(state.now)]
+    if not any(state.has_reached(heal.marker_changed_at + MISSING_DATA_SECONDS) for heal in heals):
+        return set()
+    if not state.get_responsive_ids().issuperset(range(state.settings.group_count)):
+        return set()
+    leases = state.readers.leases.items()
+    return {c for c, lease in leases if lease is None or lease.snapshot == state.head.snapshot}
+
+
+def _find_checkpoint_error(state: JobState) -> str | None:
+    """The fork's checkpoint would wait for the same disk, which the job cannot replace."""
+    write = state.checkpoints.write
+    if not (write and checkpoints.is_write_late(state, write)):
+        return None
+    if not checkpoints.is_base_checkpoint_overdue(state):
+        return None
+    return (
+        f"the checkpoint write of {format_groups(write.pending)} has taken over "
+        f"{state.now - write.started_at:.0f} s; replace the disk or resize the job without its "
+        "group, and repeat the command"
+    )
+
+
 def _start_rollback(state: JobState, operation: JobOperation, command: RollBackJob) -> None:
     assert state.job is not None
     if missing := find_missing_confirmation(
@@ -169,8 +201,14 @@ def _start_rollback(state: JobState, operation: JobOperation, command: RollBackJ
     if operation.remove_silent_exports(state.now).intersection(state.readers.leases):
         text = f"the {command} abandons an export that was silent for {EXPORT_SILENCE_SECONDS:g} s"
         state.add_notice(text, is_warning=True)
+    if operation.remove_exports(_list_unreadable_exports(state)):
+        text = f"the {command} does not wait for an export of a step that cannot be rebuilt"
+        state.add_notice(text, is_warning=True)
     if operation.waits_for_export(state.readers.leases):
         operation.record_quorum(state.now)
+        return
+    if error := _find_checkpoint_error(state):
+        fail_operation(state, error)
         return
     if (cause := str(command)) not in state.change.causes:
         state.change.add_cause(cause)

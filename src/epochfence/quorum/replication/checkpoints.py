@@ -4,7 +4,7 @@ from epochfence.protocol.erasure_code import MIN_CODED_BYTES
 from epochfence.protocol.records import NO_STEP, STRIPE_COPY_COUNT, Snapshot
 from epochfence.protocol.service_messages import Retain, StorageFailed, WriteCheckpoint
 from epochfence.quorum.epochs.domains import order_stripes
-from epochfence.quorum.epochs.removal import suspend_storage
+from epochfence.quorum.epochs.removal import require_epoch_change, suspend_storage
 from epochfence.quorum.replication import restore_points
 from epochfence.quorum.state import Counter, Group, JobState
 from epochfence.quorum.state.departure import DeparturePhase
@@ -27,6 +27,9 @@ MAX_RETAINED_INTERVALS = 8
 MIN_LEARNER_STEPS = 256
 SLOW_CHECKPOINT_SECONDS = 30.0
 SLOW_CHECKPOINT_FACTOR = 8
+WRITE_DEADLINE_SECONDS = 60.0
+MIN_WRITE_BYTES_PER_SECOND = 5e6
+"""A write's deadline is WRITE_DEADLINE_SECONDS plus the time for a rank's stripe at this rate."""
 
 
 def get_head_holders(state: JobState) -> list[Group]:
@@ -319,6 +322,19 @@ def _is_write_overdue(state: JobState, write: CheckpointWrite) -> bool:
     )
 
 
+def is_write_late(state: JobState, write: CheckpointWrite) -> bool:
+    """Return whether `write` has exceeded its deadline, which depends only on its size."""
+    stripe_bytes = min(1, STRIPE_COPY_COUNT / len(write.holders)) * state.checkpoints.shard_bytes
+    deadline_seconds = WRITE_DEADLINE_SECONDS + stripe_bytes / MIN_WRITE_BYTES_PER_SECOND
+    return state.now - write.started_at > deadline_seconds
+
+
+def _is_next_step_blocked(state: JobState) -> bool:
+    """A run's last checkpoint blocks no step, and a timeout would cost it copies."""
+    has_step_left = any(g.session.final_step > state.saved_step for g in state.get_members())
+    return has_step_left and lacks_base_checkpoint(state)
+
+
 def is_base_checkpoint_overdue(state: JobState) -> bool:
     """Return whether the next commit waits, without a timeout, for a disk that may be hung."""
     if (write := state.checkpoints.write) is None or not _is_write_overdue(state, write):
@@ -331,21 +347,37 @@ def _has_draining_group(state: JobState) -> bool:
     return any(group.departure.phase is DeparturePhase.DRAINING for group in state.groups)
 
 
+def _end_overdue_writes(state: JobState, write: CheckpointWrite) -> None:
+    elapsed = state.now - write.started_at
+    holders = state.epoch.holders if state.epoch else ()
+    # If all disks are equally slow, another write would only repeat this one.
+    if (
+        is_write_late(state, write)
+        and (write.written_count or not set(holders).issubset(write.holders))
+        and _is_next_step_blocked(state)
+    ):
+        write.use_first_writer_as_reference()
+    is_overdue = _is_write_overdue(state, write)
+    for group in [state.groups[group_id] for group_id in sorted(write.pending)]:
+        if not group.is_member and not state.is_responsive(group):
+            end_write(state, group, is_written=False)
+        elif is_overdue and state.is_responsive(group):
+            # After another holder's failure, only a new write restores its stripe.
+            has_failure = state.checkpoints.failed_at <= state.now
+            is_required = _is_required_base_writer(state, group)
+            if is_required and not (has_failure or _has_draining_group(state)):
+                continue
+            suspend_storage(state, group, f"a checkpoint takes more than {elapsed:.0f} s")
+            end_write(state, group, is_written=False)
+            # The holders otherwise change after a commit, which waits for this checkpoint.
+            is_replaceable = group.is_member and group.id in holders and not is_required
+            if is_replaceable and _is_next_step_blocked(state):
+                require_epoch_change(state, "the holders changed")
+
+
 def advance_checkpoints(state: JobState) -> None:
     if write := state.checkpoints.write:
-        elapsed = state.now - write.started_at
-        is_overdue = _is_write_overdue(state, write)
-        for group in [state.groups[group_id] for group_id in sorted(write.pending)]:
-            if not group.is_member and not state.is_responsive(group):
-                end_write(state, group, is_written=False)
-            elif is_overdue and state.is_responsive(group):
-                # After another holder's failure, only a new write restores its stripe.
-                has_failure = state.checkpoints.failed_at <= state.now
-                needs_timeout = has_failure or _has_draining_group(state)
-                if _is_required_base_writer(state, group) and not needs_timeout:
-                    continue
-                suspend_storage(state, group, f"a checkpoint takes more than {elapsed:.0f} s")
-                end_write(state, group, is_written=False)
+        _end_overdue_writes(state, write)
     if state.change.causes:
         _repair_stalled_job(state)
     # A pending truncation needs commits, so it cannot precede the checkpoint that they wait for.

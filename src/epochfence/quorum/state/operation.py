@@ -45,9 +45,11 @@ class JobOperation:
     def remove_silent_exports(self, now: float) -> set[int]:
         """Stop waiting for the connections without a recent heartbeat, and return them."""
         silent = {c for c, at in self.export_heard_at.items() if now - at > EXPORT_SILENCE_SECONDS}
-        for connection in silent:
-            del self.export_heard_at[connection]
-        return silent
+        return self.remove_exports(silent)
+
+    def remove_exports(self, connections: set[int]) -> set[int]:
+        """Stop waiting for `connections`, and return those that were awaited."""
+        return {c for c in connections if self.export_heard_at.pop(c, None) is not None}
 
     def enter_phase(self, phase: OperationPhase) -> None:
         self.phase = phase

@@ -22,14 +22,22 @@ class CheckpointWrite:
     started_at: float
     is_intact: bool
     majority_seconds: float | None = None
+    """The time in which half of the holders have finished, or the first one in a late write."""
+    first_seconds: float | None = None
     written_count: int = 0
 
     def end_part(self, group: int, now: float, *, is_written: bool) -> None:
         self.pending.remove(group)
         self.is_intact &= is_written
         self.written_count += is_written
+        if self.first_seconds is None and is_written:
+            self.first_seconds = now - self.started_at
         if self.majority_seconds is None and 2 * len(self.pending) <= len(self.holders):
             self.majority_seconds = now - self.started_at
+
+    def use_first_writer_as_reference(self) -> None:
+        if self.majority_seconds is None:
+            self.majority_seconds = self.first_seconds or 0.0
 
     def accept_holders(self) -> None:
         """Count this checkpoint although its holders are not the epoch's."""
