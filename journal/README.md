@@ -311,7 +311,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [An export ignored its timeout while sources were silent](export-timeout-with-silent-sources.md)
 - [An export never learned of groups that reported after its grant](export-lacked-later-sources.md)
 - [An export of 0.4.0 kept a layer frozen](old-export-kept-layers-frozen.md)
-- [An export of a lost step delays a rollback (open)](export-of-a-lost-step-delays-a-rollback.md)
+- [An export of a lost step delayed a rollback](export-of-a-lost-step-delays-a-rollback.md)
 - [An export of an older checkpoint had no batch position](older-export-without-batch-position.md)
 - [An offline export preceded a rollback that the resume completed](export-during-interrupted-rollback.md)
 - [Exports of an abandoned history were taken for current ones](stale-exports-after-restore.md)
@@ -377,6 +377,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A frozen group returned after its drain](drained-group-restarted.md)
 - [A healed group's next Replica inherited the end of the previous stage](next-replica-inherited-the-stage-end.md)
 - [A hung base checkpoint blocked SIGTERM, drains, stops and shrinks](hung-base-checkpoint-blocked-drains.md)
+- [Hung disks blocked a run's first step and the operator's commands](checkpoint-write-deadline.md)
 - [A hung learner of a staged program was not restarted](hung-learner-of-staged-program.md)
 - [A late group exited with 0 without its code after the loop](late-group-exited-with-zero.md)
 - [A launcher exited after a crash between two Replicas](launcher-exited-between-replicas.md)
@@ -683,6 +684,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A joiner's slow first computation stalled the job and killed the joiner](slow-first-computation.md)
 - [A killed group was shown as finished](killed-group-shown-as-finished.md)
 - [A learner that was slower than the job was never admitted](slow-learner-never-admitted.md)
+- [A stalled job waited minutes for a learner's replay](stalled-job-waited-for-a-replay.md)
+- [Hangs and waits that stay open](hangs-that-stay-open.md)
 - [A stalled job waits minutes for a learner's replay](stalled-job-waits-for-a-replay.md)
 - [A link that lost large packets stalled a healthy majority](lost-directive-stalled-a-majority.md)
 - [A live member missed `on_saved`](on-saved-skipped.md)

@@ -7,7 +7,7 @@ import pytest
 from checker.recorded_runs import LEARNER, SERVICE, History, append_event, get_event
 from checker.test_missing_evidence import truncate_killed_group
 from checker.test_progress import STALL_SECONDS, TWO_GROUPS, insert_stall
-from jobs.known_issues import check_promise, mark_known_issue
+from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
 
 from epochfence import ConfigurationError
 from epochfence.testing.checker import check_history
@@ -101,3 +101,19 @@ def test_required_stall_of_a_bare_majority_after_a_power_loss_does_not_fail(hist
     report = check_history(history.write_files(tmp_path))
     assert {violation.promise for violation in report.violations} <= {"P5"}
     check_promise(report.verdict != "failed", report.violations)
+
+
+@parametrize_trigger("outlives_epoch", False, True, "only the lost service knew the transfer")
+def test_transfer_of_a_partitioned_service_that_is_lost_has_an_end(
+    history, tmp_path, outlives_epoch
+):
+    lost, successor = history.get_events(SERVICE), history.get_events(SERVICE, -1)
+    header, _, term, epoch, *_ = successor
+    term, epoch, header["protocol"] = term["body"]["term"], epoch["body"], 5
+    transfer = get_event(history, SERVICE, "log", "TransferRecord", 0)["body"]
+    append_event(successor, "log", {"type": "TransferFence", "term": term})
+    append_event(successor, "log", epoch | {"number": epoch["number"] + 1, "term": term})
+    delay = (successor[-1]["time"] - lost[-1]["time"] + 1) * outlives_epoch
+    append_event(lost, "log", transfer | {"transfer_id": "spare", "epoch": epoch["number"]}, delay)
+    violations = check_history(history.write_files(tmp_path)).violations
+    check_promise("no record ends transfer spare" not in str(violations), violations)

@@ -6,7 +6,9 @@ from ipaddress import ip_address
 from pathlib import Path
 
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
 
+from epochfence.group import dialer
 from epochfence.group.dialer import LocalHostFinder
 from epochfence.launcher.environment import reserve_port
 from epochfence.protocol.records import Address
@@ -115,3 +117,12 @@ def test_member_beside_a_public_service_advertises_its_interface():
             quorum = [Address("localhost", listener.getsockname()[1])]
             host = LocalHostFinder(quorum, "the-token-of-this-test", None).wait_for_host()
         assert ip_address(host).is_loopback == is_loopback
+
+
+@parametrize_trigger("is_service_running", True, False, "the job may have only this machine")
+def test_member_advertises_its_interface_to_a_public_service(monkeypatch, is_service_running):
+    monkeypatch.setattr(dialer, "_find_interface_host", lambda: "192.0.2.1")
+    monkeypatch.setattr(dialer, "_is_listening_on_interface", lambda _: is_service_running)
+    quorum, token = [Address("127.0.0.1", 1)], "the-token-of-this-test"
+    assert LocalHostFinder(quorum, token, "192.0.2.1").wait_for_host() == "192.0.2.1"
+    check_promise(LocalHostFinder(quorum, token, None).wait_for_host() == "192.0.2.1")

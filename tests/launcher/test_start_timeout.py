@@ -2,6 +2,8 @@
 
 import sys
 
+from jobs.known_issues import check_promise, parametrize_trigger
+
 from epochfence.launcher.policy import MIN_START_TIMEOUT_SECONDS, StartMonitor
 
 LAUNCHER = """
@@ -38,3 +40,13 @@ def test_timeout_follows_earlier_starts_and_doubles():
         monitor.record_start(0)
         assert [monitor.is_overdue(timeout + offset) for offset in (-1, 1)] == [False, True]
         monitor.record_timeout(timeout + 1)
+
+
+@parametrize_trigger("is_first_start", False, True, "a first start may download a model")
+def test_start_that_hangs_for_a_day_is_overdue(is_first_start):
+    monitor = StartMonitor()
+    if not is_first_start:
+        monitor.record_start(0)
+        monitor.record_opening(1)
+    monitor.record_start(1)
+    check_promise(monitor.is_overdue(86_400))

@@ -4,6 +4,7 @@ import itertools
 import random
 
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
 from scenarios.runner import ScenarioRunner
 from scenarios.scripted_job import create_value, recover_job
 
@@ -153,12 +154,19 @@ def test_isolated_groups_report_a_stall_until_their_links_are_repaired(passes_pr
     assert cluster.sample_stall_kinds(1) == {None}
 
 
-@pytest.mark.xfail(strict=True, reason="each epoch reveals only the links of one center")
-def test_majority_of_a_star_continues_if_only_the_all_reduce_is_partitioned():
+@parametrize_trigger("stops_minority", True, False, "an epoch reveals only the links of one center")
+def test_majority_of_a_star_continues_if_only_the_all_reduce_is_partitioned(stops_minority):
     cluster = PartitionedJob(15)
     cluster.passes_probes = True
     cluster.cut_links(range(7), range(7, 15))
-    assert cluster.save_step() == tuple(range(7, 15))
+    job, step, started_at = cluster.job, cluster.job.next_step, cluster.job.now
+    while job.next_step == step and job.now < started_at + 60:
+        if stops_minority and job.now > started_at + 20 and 0 in job.responsive:
+            job.kill_groups(*range(7))
+        cluster.advance_groups()
+        job.run_tick()
+    check_promise(job.next_step > step, job.get_status().stall_reason)
+    assert job.epoch.groups == tuple(range(7, 15))
 
 
 @pytest.mark.parametrize("failed_link_count", [6, 2])

@@ -8,6 +8,7 @@ from itertools import count
 import numpy as np
 import pytest
 import torch
+from jobs.known_issues import check_promise, mark_known_issue
 from torch.utils.data import IterableDataset
 from torch_adapter.test_loader import create_loader
 from torch_adapter.test_replica import cluster as cluster
@@ -154,3 +155,11 @@ def test_sampler_with_replacement_may_change_its_weights(cluster):
             for _, batch in replica.iter_batches(loader, final_step):
                 assert batch == final_step
                 replica.submit_gradients()
+
+
+@mark_known_issue("a stream without a cursor can only be read from its start")
+def test_resume_reads_no_earlier_pass_of_the_stream(cluster):
+    assert train_stages(Stream(), 20) == list(range(200))
+    stream = Stream()
+    assert train_stages(stream, 21) == list(range(200, 210))
+    check_promise(stream.read_count < 200, stream.read_count)
