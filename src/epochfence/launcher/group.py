@@ -116,6 +116,7 @@ class GroupSupervisor:
                 is_pooled=settings.pool is not None,
             )
         self._processes: dict[int, ChildProcess] = {}
+        self._killed_processes: dict[int, ChildProcess] = {}
         self._recorders: dict[int, ExceptionRecorder] = {}
         self._saved_copies: dict[int, SavedCopyFile] = {}
         # It outlasts a supervision, so that a resumed one still knows that the disk is current.
@@ -612,6 +613,7 @@ class GroupSupervisor:
             file.reset_state(self._find_close_position(file.read_state()))
         async with AsyncExitStack() as stack:
             try:
+                await self._wait_for_killed_ranks()
                 master = await self._agree_on_master(stack)
                 self._start_id = self._create_start_id()
                 for rank in self._assignment.ranks:
@@ -630,12 +632,26 @@ class GroupSupervisor:
                 has_left = any(each.has_left for each in programs)
                 self._has_missed_end = not has_left and any(p.has_missed_run_end for p in programs)
                 self._signal_ranks(signal.SIGKILL)
+                self._killed_processes |= self._processes
                 self._processes.clear()
             if self._has_missed_end:  # The program may have another run, which needs the group.
                 cause = cause or "it missed the last step of its run"
             if cause and self.rendezvous:
                 self.rendezvous.leave_round(is_restart_planned=self._is_restart_planned)
             return cause
+
+    async def _wait_for_killed_ranks(self) -> None:
+        """A rank whose disk hangs keeps its directory's lock, on which every restart would fail."""
+        directories = dict(zip(self._assignment.ranks, self.list_rank_directories(), strict=True))
+        for rank, process in self._killed_processes.items():
+            if process.has_live_processes():
+                text = f"the killed rank {rank} has not exited, as when its disk hangs"
+                self._log_event(logging.WARNING, text)
+            while process.has_live_processes():
+                if not await asyncio.to_thread(is_directory_locked, directories[rank]):
+                    break
+                await asyncio.sleep(CHECK_SECONDS)
+        self._killed_processes.clear()
 
     async def _agree_on_master(self, stack: AsyncExitStack) -> Address | None:
         settings, master = self._settings, None

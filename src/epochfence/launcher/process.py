@@ -30,9 +30,13 @@ _blocked_copiers: list[threading.Thread] = []
 
 class ChildProcess:
     def __init__(
-        self, pid: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+        self,
+        pid: int,
+        reader: asyncio.StreamReader,
+        writer: asyncio.StreamWriter,
+        reaper: subprocess.Popen[bytes],
     ) -> None:
-        self.pid, self._writer = pid, writer
+        self.pid, self._writer, self._reaper = pid, writer, reaper
         self.exited = asyncio.create_task(self._read_exit_code(reader))
         """The exit code, or the negated signal number."""
 
@@ -42,6 +46,10 @@ class ChildProcess:
             if line := await reader.readline():
                 return int(line)
         return -signal.SIGKILL  # The reaper was killed, and the kernel killed its child.
+
+    def has_live_processes(self) -> bool:
+        """The child or a descendant outlasts SIGKILL while it is in uninterruptible sleep."""
+        return self._reaper.poll() is None
 
     def send_signal(self, signal_number: int) -> None:
         """Signal the child's process group."""
@@ -159,7 +167,7 @@ async def start_process(
         reply = json.loads(await reader.readline() or '"its reaper process ended"')
         if isinstance(reply, str):
             raise ConfigurationError(f"cannot start {command[0]!r}: {reply}")
-        yield ChildProcess(reply, reader, writer)
+        yield ChildProcess(reply, reader, writer, reaper)
     finally:
         (writer or control).close()
         await _wait_for_cleanup(reaper, copiers)
