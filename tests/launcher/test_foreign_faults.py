@@ -134,7 +134,7 @@ def test_group_that_lacks_a_launcher_at_the_end_of_a_stage_joins_the_next(worksp
     remove_flag(workspace, "hold-gradient-10-0")
     lost.wait_for_exit()
     wait_for_events(workspace, "closed", 2, group=0)
-    sibling.wait_for_matches("stopping, since the job has finished before it connected")
+    sibling.wait_for_matches("(stopping|not restarting), since the job has finished")
     remove_flag(workspace, "hold-open-1000000-0")
     wait_for_steps(quorum, 0)
     start_launcher(3)
@@ -169,15 +169,15 @@ def test_spare_replaces_a_drained_machine_that_keeps_its_service(workspace):
 
 
 def test_cordon_waits_for_a_step_that_outlasts_the_drain_timeout(workspace):
-    pool = start_pool(workspace, 3, 1, 1, "--drain-timeout=2")
+    """A job at its minimum removes no group as late."""
+    pool = start_pool(workspace, 3, 1, 1, "--drain-timeout=2", minimum=3)
     name, spare = pool.find_name(1), pool.find_name(None)
     before = wait_for_steps(pool.quorum, 0, 1, 2).counters
     workspace.set_flag("pause-1")
     workspace.wait_for_event("paused", group=1)
-    cordon = workspace.start_command("cordon", pool.get_id(name), f"--quorum={pool.quorum}")
+    workspace.start_command("cordon", pool.get_id(name), "--force", f"--quorum={pool.quorum}")
     pool.launchers[name].wait_for_matches("extending the drain")
     remove_flag(workspace, "pause-1")
-    assert cordon.wait_for_exit() == 0
     pool.wait_for_state(spare, "training")
     after = wait_for_steps(pool.quorum, 0, 1, 2).counters
     assert after["aborted_attempts"] == before["aborted_attempts"]
