@@ -637,6 +637,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### Other
 
+- [A disk that hung for 80 s ended its launcher](hung-disk-ended-its-launcher.md)
 - [A running group that lacked a rank did not vote](incomplete-running-group-did-not-vote.md)
 - [A spare started a position that was revoked](spare-started-revoked-position.md)
 - [The disk of a cordoned machine did not vote](left-disk-did-not-vote.md)
