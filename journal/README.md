@@ -137,6 +137,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A changed attribute, mode, counter or generator was lost in a fault](stale-module-attributes.md)
 - [A model that was saved before a `break` was one step old](break-saved-previous-model.md)
 - [A restart before a statistic's first read was refused](statistic-refused-before-its-first-read.md)
+- [A stop in the step after an attribute's first change blocked the resume](kill-after-first-attribute-change.md)
 - [A step hook's probe copied an unrelated global](probe-copied-unrelated-global.md)
 - [Assignments in start hooks were refused](start-hook-assignments-were-refused.md)
 - [Fixed shards that draw noise were refused](noisy-shards-were-refused.md)
@@ -458,6 +459,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A bit that flipped in a stored gradient was saved](corrupt-gradient-saved.md)
 - [A changed buffer with an infinity stalled the job](infinite-buffer-stalls.md)
 - [A common seed made streams equal](common-seed-duplicated-streams.md)
+- [Short streams with noise were refused](short-noisy-streams-were-refused.md)
+- [TorchScript submodules and quantization observers crashed a job](torchscript-and-observers-crashed.md)
 - [Streams that differ only by a tag shared one order](tagged-streams-shared-one-order.md)
 - [A continuing job trained on skipped batches](skipped-batches-return-in-a-chain.md)
 - [A continuing job warmed up on a skipped batch](warm-up-on-a-skipped-batch.md)

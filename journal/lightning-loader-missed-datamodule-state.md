@@ -12,8 +12,10 @@ Rebuilding the loaders after the load was rejected: a loader that depends on a v
 With `ckpt_path` the state comes from that checkpoint, and is not compared. Only rank 0 declares it, since a state may depend on the rank.
 
 **Failed attempt.** I first let the DataModule and the callbacks count as saved objects, which ended the refusal. The model tester `tester-checks` showed that this also hid their unsaved attributes,
-and a step hook's read of a callback's counter, which no replay restores. A refusal beats both, so that part is undone, and the refusal stays open.
+and a step hook's read of a callback's counter, which no replay restores. A refusal beats both, so that part was undone.
+
+**Second attempt.** The scan of the model now skips only the attributes that `state_dict()` returns under their own names, and the probe of step hooks skips none. An entry with another name, or a copy, is still refused.
 
 **Cost.** An unseeded initial state is refused even if no loader depends on it. The remedies are a seed, `stateless_datamodule=True` and `override_inputs`.
 
-**Tests.** `test_loader_from_another_datamodule_state_is_refused`, and the expected failure `test_module_may_read_saved_state_through_an_attribute`.
+**Tests.** `test_loader_from_another_datamodule_state_is_refused`, `test_module_may_read_saved_state_through_an_attribute` and `test_unsaved_attribute_beside_the_saved_state_is_refused`.

@@ -1,11 +1,14 @@
 """The order and the structure of Lightning's training batches, and the state of a DataModule."""
 
+import logging
+from logging.handlers import BufferingHandler
+
 import lightning
 import pytest
 import torch
 from frameworks.script_job import ScriptJob
 from frameworks.test_lightning_scripts import Module
-from jobs.known_issues import check_promise, mark_known_issue
+from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
 from torch.utils.data import BatchSampler, DataLoader, DistributedSampler, SequentialSampler
 
 from epochfence import ConfigurationError, RefusedError
@@ -193,7 +196,7 @@ def test_datamodule_state_may_follow_the_counters_and_generators(tmp_path, extra
         assert job.run_groups(max_epochs=epoch_count, extra_state=extra_state) == [expected]
 
 
-def train_on_split(script, max_epochs, first_sample):
+def train_on_split(script, max_epochs, first_sample, **keywords):
     class SplitData(lightning.LightningDataModule):
         split = SAMPLES[first_sample : first_sample + 8]
 
@@ -206,7 +209,7 @@ def train_on_split(script, max_epochs, first_sample):
         def load_state_dict(self, state):
             self.split = state["split"]
 
-    trainer = create_trainer(script, max_epochs=max_epochs)
+    trainer = create_trainer(script, max_epochs=max_epochs, **keywords)
     try:
         trainer.fit(Module(), datamodule=SplitData())
     except RefusedError as error:
@@ -221,22 +224,37 @@ def test_loader_from_another_datamodule_state_is_refused(tmp_path):
     assert job.run_groups(max_epochs=2, first_sample=0) == [4]
 
 
-def read_saved_level(script, base_class):
+def list_state_warnings(script, max_epochs, is_stateless):
+    logging.getLogger("epochfence").addHandler(handler := BufferingHandler(1000))
+    train_on_split(script, max_epochs, 0, options={"stateless_datamodule": is_stateless})
+    return [text for each in handler.buffer if "state that differs" in (text := each.getMessage())]
+
+
+@parametrize_trigger("was_stateless", False, True, "the job's step 0 lacks the DataModule's state")
+def test_job_that_began_without_datamodule_state_resumes_without_a_warning(tmp_path, was_stateless):
+    """Release 0.6.0 has treated every DataModule as stateless."""
+    job = ScriptJob(tmp_path, list_state_warnings)
+    assert job.run_groups(max_epochs=1, is_stateless=was_stateless) == [[]]
+    (warnings,) = job.run_groups(max_epochs=2, is_stateless=False)
+    check_promise(not warnings, warnings)
+
+
+def read_saved_level(script, base_class, name="level", key="level"):
     class Curriculum(base_class):
-        level = 1
+        level = unsaved_level = 1
 
         def state_dict(self):
-            return {"level": self.level}
+            return {key: self.level}
 
         def load_state_dict(self, state):
-            self.level = state["level"]
+            self.level = state[key]
 
     class CurriculumModule(Module):
         def training_step(self, batch, _):
-            return -self.weight * self.curriculum.level
+            return -self.weight * getattr(self.curriculum, name)
 
         def on_train_epoch_end(self):
-            curriculum.level += 1
+            setattr(curriculum, name, getattr(curriculum, name) + 1)
 
     module, loader = CurriculumModule(), DataLoader(SAMPLES, 4)
     module.curriculum = curriculum = Curriculum()
@@ -251,10 +269,22 @@ def read_saved_level(script, base_class):
     return module.weight.item()
 
 
-@mark_known_issue("the scan takes the whole object for unsaved")
 @pytest.mark.parametrize("base_class", [lightning.LightningDataModule, lightning.Callback])
 def test_module_may_read_saved_state_through_an_attribute(tmp_path, base_class):
     job = ScriptJob(tmp_path, read_saved_level)
-    (result,) = job.run_groups(base_class=base_class)
+    assert job.run_groups(kill_steps=(4, 5, 8, 10), base_class=base_class) == [4 * (1 + 2 + 3)]
+
+
+@mark_known_issue("no attribute has the entry's name")
+def test_module_may_read_a_renamed_entry_through_an_attribute(tmp_path):
+    job = ScriptJob(tmp_path, read_saved_level)
+    (result,) = job.run_groups(base_class=lightning.LightningDataModule, key="saved_level")
     check_promise("has changed model.curriculum" not in str(result), result)
     assert result == 4 * (1 + 2 + 3)
+
+
+@pytest.mark.parametrize("base_class", [lightning.LightningDataModule, lightning.Callback])
+def test_unsaved_attribute_beside_the_saved_state_is_refused(tmp_path, base_class):
+    job = ScriptJob(tmp_path, read_saved_level)
+    (result,) = job.run_groups(kill_steps=(5,), base_class=base_class, name="unsaved_level")
+    assert "has changed model.curriculum" in result

@@ -125,7 +125,7 @@ def run_framework(script, framework, hooks, derived_attributes=()):
 
     def scale_gradient(gradient):
         call_hook("batch")
-        return gradient * model.temperature * model.settings["scale"]
+        return gradient * model.temperature * model.settings["scale"] * vars(model).get("factor", 1)
 
     class TrainerCallback(transformers.TrainerCallback):
         def on_epoch_begin(self, args, state, control, **_):
@@ -212,7 +212,19 @@ def assign_step_temperature(model, step_index):
     model.temperature = 0.5 ** (step_index % 3)
 
 
+def assign_metrics(model):
+    model.metrics, model.count = {"weight": model.weight.item()}, max(model.count, 1)
+
+
+def assign_aliased_factor(model, index=3):
+    if index >= 3:
+        model.factor = torch.tensor(0.5**index)
+
+
 HOOKS = {
+    "unread metrics": {"epoch_end": assign_metrics},
+    "aliased change": {"epoch_end": assign_aliased_factor},
+    "aliased step schedule": {"step_start": assign_aliased_factor},
     "nested epoch schedule": {"epoch_start": assign_nested_scale},
     "nested step schedule": {"step_start": assign_nested_scale},
     "nested epoch decay": {"epoch_start": decay_nested_scale},
@@ -247,6 +259,17 @@ def test_epoch_schedule_and_statistics_resume_inside_an_epoch(tmp_path, framewor
 
 
 @each_framework
+@pytest.mark.parametrize("hooks", ["unread metrics", "aliased change"])
+def test_kill_in_the_step_after_a_first_change_refuses_only_an_effect(tmp_path, framework, hooks):
+    job, keywords = ScriptJob(tmp_path, run_framework), {"framework": framework, "hooks": hooks}
+    (result,) = job.run_groups(kill_steps=(5,), **keywords)
+    if hooks == "unread metrics":
+        assert result == job.run_plain(**keywords)
+    else:
+        assert "has changed model.factor, which" in result
+
+
+@each_framework
 @pytest.mark.parametrize("hooks", ["one epoch", "counted steps"])
 def test_hook_that_a_restart_does_not_repeat_is_refused(tmp_path, framework, hooks):
     job = ScriptJob(tmp_path, run_framework)
@@ -258,6 +281,7 @@ def test_hook_that_a_restart_does_not_repeat_is_refused(tmp_path, framework, hoo
     ("framework", "hooks"),
     [
         ("transformers", "logged step schedule"),
+        ("transformers", "aliased step schedule"),
         ("transformers", "nested step schedule"),
         ("transformers", "nested epoch schedule"),
         ("lightning", "nested epoch schedule"),

@@ -373,6 +373,75 @@ def test_correct_program_resumes_directly_after_its_first_change(tmp_path, creat
         raise BrokenPromiseError(error) from error
 
 
+class EvaluationCache(AddedAttribute):
+    """Each evaluation follows a submission, and the first one is that of step 2."""
+
+    replica = None
+
+    def begin_step(self, index): ...
+
+    def end_step(self, index):
+        if index % 2 == 0:
+            with self.replica.use_saved_state() if self.replica else nullcontext():
+                self.change_model()
+
+    def change_model(self):
+        if not hasattr(self.model, "grid"):
+            self.model.grid, self.model.shape = torch.arange(4), (4,)
+
+
+class EvaluationCacheBesideStatistic(EvaluationCache):
+    """Step 3 needs an early trial and an ordinary one."""
+
+    def begin_step(self, index):
+        self.model.stage = max(getattr(self.model, "stage", 0), index // 2)
+
+
+class AliasedChangeInEvaluation(EvaluationCache):
+    def change_model(self):
+        self.model.factor = torch.tensor(2.0)
+
+
+class AliasedChangeAroundEvaluation(AliasedChangeInEvaluation):
+    """The early trial repeats the change, and so has the step's results."""
+
+    def begin_step(self, index):
+        if index == 3:
+            vars(self.model)["factor"] = torch.tensor(2.0)
+
+
+@pytest.mark.parametrize("create_program", [EvaluationCache, EvaluationCacheBesideStatistic])
+def test_program_resumes_in_the_step_after_its_first_evaluation(tmp_path, create_program):
+    create_program().run_job(tmp_path, 3)
+    assert_plain_result(create_program().run_job(tmp_path, 6), create_program, 6)
+
+
+@pytest.mark.parametrize(
+    "create_program", [AliasedChangeInEvaluation, AliasedChangeAroundEvaluation]
+)
+def test_early_trial_admits_no_change_that_steps_read_through_an_alias(tmp_path, create_program):
+    assert_plain_result(create_program().run_job(tmp_path, 3), create_program, 3)
+    with pytest.raises(ConfigurationError, match=r"model\.factor.* step 4 .*missed that change"):
+        create_program().run_job(tmp_path, 6)
+
+
+class EvaluationCacheInsideStep(EvaluationCache):
+    begin_step = EvaluationCache.end_step
+
+    def end_step(self, index): ...
+
+
+@parametrize_trigger("saved_step", 3, 2, "a trial would repeat the evaluation")
+def test_program_resumes_after_the_step_that_contains_its_first_evaluation(tmp_path, saved_step):
+    EvaluationCacheInsideStep().run_job(tmp_path, saved_step)
+    try:
+        actual = EvaluationCacheInsideStep().run_job(tmp_path, 6)
+    except ConfigurationError as error:
+        assert "has missed that change" in str(error)
+        raise BrokenPromiseError(error) from error
+    assert_plain_result(actual, EvaluationCacheInsideStep, 6)
+
+
 def test_tensor_that_each_step_replaces_is_not_referenced(tmp_path):
     model, references = (program := Program()).model, []
     with open_replica(tmp_path, program) as replica:

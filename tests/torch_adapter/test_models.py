@@ -9,6 +9,7 @@ import pytest
 import torch
 from torch import nn, optim
 from torch_adapter.local_member import LocalMember, assert_plain_equivalence
+from torch_adapter.test_differential import Program
 
 from epochfence import ConfigurationError
 from epochfence.torch import Replica
@@ -50,6 +51,32 @@ def test_accumulated_steps_equal_plain_training(memory_format, dtype):
             model(images).square().mean().backward()
 
     assert_plain_equivalence(create_objects, accumulate_gradients)
+
+
+class ScriptedProgram(Program):
+    def configure_objects(self):
+        self.model[1] = torch.jit.script(nn.Sequential(self.model[1], nn.ReLU()))
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning", "ignore::FutureWarning")
+def test_model_with_a_torchscript_submodule_resumes(tmp_path):
+    ScriptedProgram().run_job(tmp_path, 2)
+    actual = ScriptedProgram().run_job(tmp_path, 4)
+    torch.testing.assert_close(actual, ScriptedProgram().run_plain(4), rtol=0, atol=0)
+
+
+class ObservedProgram(Program):
+    def configure_objects(self):
+        observer = self.model.observer = torch.ao.quantization.PerChannelMinMaxObserver()
+        observer.register_forward_pre_hook(lambda _, inputs: inputs[0].view(2, 1))
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning", "ignore::FutureWarning")
+def test_observer_that_resizes_its_buffers_is_refused_with_a_remedy(tmp_path):
+    with pytest.raises(ConfigurationError, match=r"MinMaxObserver resizes.*one forward pass"):
+        ObservedProgram().run_job(tmp_path / "refused", 2)
+    (program := ObservedProgram()).model(torch.ones(3))
+    program.run_job(tmp_path / "calibrated", 2)
 
 
 def test_complex_and_sparse_gradients():

@@ -357,10 +357,15 @@ def test_fixed_shards_with_additive_noise_are_accepted(is_declared):
         raise
 
 
-@parametrize_trigger("stream_count", 2, 4, "the probe reads the first item of the second pass")
+@pytest.mark.parametrize("stream_count", [2, 4])
 def test_short_shards_with_noise_from_the_global_generator_are_accepted(stream_count):
-    try:
-        create_loader(declare_seed(SampleStream, None), 5, stream_count=stream_count)
-    except ConfigurationError as error:
-        check_promise("has_common_seed" not in str(error), error)
-        raise
+    create_loader(declare_seed(SampleStream, None), 5, stream_count=stream_count)
+
+
+@pytest.mark.parametrize("shard_length", [1, 2, 5])
+def test_short_shards_of_one_shuffle_are_refused(shard_length):
+    def create_stream(index, count):
+        return SampledSource(0, seed=0, shard=slice(index, count * shard_length, count))
+
+    with pytest.raises(ConfigurationError, match="set the attribute has_common_seed"):
+        create_loader(create_stream, BATCH_SIZE, stream_count=STREAM_COUNT)

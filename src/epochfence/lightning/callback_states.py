@@ -16,6 +16,7 @@ from epochfence.frameworks.epoch_start_states import (
 from epochfence.frameworks.loop import FrameworkLoop
 from epochfence.lightning import checkpoints
 from epochfence.lightning.skipped_callbacks import SkippedCallbacks
+from epochfence.torch.checks.variables import SavedAttributes
 
 _STATES_KEY = "callbacks"
 _INITIAL_STATES_KEY = "initial_callbacks"
@@ -61,6 +62,11 @@ class CallbackStates:
         """They differ from `_step_start_states` by the hooks that a warm-up runs too."""
         self._skipped = SkippedCallbacks(loop.replica.settings.data_directory)
         loop.restarts_initial_check &= self._skipped.is_empty
+        loop.replica._state_objects += [
+            SavedAttributes(callback, _get_state(callback))
+            for callback in self._list_callbacks()
+            if is_overridden("load_state_dict", callback)
+        ]
 
     def _list_callbacks(self) -> list[Any]:
         return [each for each in self._trainer.callbacks if not isinstance(each, Timer)]

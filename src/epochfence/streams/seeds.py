@@ -5,8 +5,10 @@ one. Their first items cannot tell these apart, so such streams must declare it.
 """
 
 from collections import Counter
+from collections.abc import Iterator
 from contextlib import closing
 from dataclasses import replace
+from itertools import pairwise
 
 from epochfence.errors import ConfigurationError
 from epochfence.streams.noise import is_only_noise_seeded
@@ -15,13 +17,32 @@ from epochfence.streams.reader import TRIAL_PART_COUNT, StreamReader, StreamSett
 SEED_PROBE_STREAM_COUNT = 2
 
 
-def _digest_items(settings: StreamSettings, stream_index: int, item_count: int) -> tuple[str, ...]:
-    """Apart from the program's own generator seeds, every stream gets the same seeds here."""
+def _iter_digests(
+    settings: StreamSettings, stream_index: int, item_count: int
+) -> Iterator[tuple[int, str]]:
+    """Yield each item's pass index and digest.
+
+    Apart from the program's own generator seeds, every stream gets the same seeds here.
+    """
     reader = StreamReader(replace(settings, part_size=1, shuffle_window=0), stream_index)
     reader.block_seed = 0
     with closing(reader):
-        parts = map(reader.read_part, range(item_count))
-        return tuple(map(settings.handler.compute_digest, parts))
+        for part in map(reader.read_part, range(item_count)):
+            yield reader._pass_index, settings.handler.compute_digest(part)
+
+
+def _digest_items(settings: StreamSettings, stream_index: int, item_count: int) -> tuple[str, ...]:
+    return tuple(digest for _, digest in _iter_digests(settings, stream_index, item_count))
+
+
+def _digest_later_items(settings: StreamSettings, stream_index: int) -> tuple[str, ...]:
+    """Omit the first item of each pass, since mere noise in it also depends on the common seed.
+
+    Passes of one item have no other evidence of a drawn partition.
+    """
+    items = [*_iter_digests(settings, stream_index, TRIAL_PART_COUNT)]
+    later = [digest for (previous, _), (index, digest) in pairwise(items) if index == previous]
+    return tuple(later or (digest for _, digest in items[1:]))
 
 
 def _digest_generators(settings: StreamSettings, stream_index: int) -> list[str]:
@@ -43,10 +64,9 @@ def _find_shared_generators(settings: StreamSettings) -> dict[tuple[int, int], i
 
 
 def _is_order_seeded(settings: StreamSettings) -> bool:
-    """The first item is ignored, since mere noise in it also depends on the common seed."""
     other = replace(settings, common_seed=settings.seed + 1)
     is_seeded = any(
-        len({_digest_items(each, index, TRIAL_PART_COUNT)[1:] for each in (settings, other)}) > 1
+        len({_digest_later_items(each, index) for each in (settings, other)}) > 1
         for index in range(SEED_PROBE_STREAM_COUNT)
     )
     return is_seeded and not is_only_noise_seeded(settings, other)

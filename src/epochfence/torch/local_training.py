@@ -25,7 +25,7 @@ class LocalTraining:
         """Return what each step takes from the saved state, or from the group's local state."""
         objects: list[object] = [*self.optimizers, *self.model.parameters()]
         for module in self.model.modules():
-            names = module._buffers.keys() - module._non_persistent_buffers_set
+            names = set(module._buffers.keys()) - module._non_persistent_buffers_set
             objects += [module._buffers[name] for name in names]
         return objects
 

@@ -176,7 +176,7 @@ class TrainingState:
         """Return the objects and tensors whose contents a heal or a resume restores."""
         objects = [*self.auxiliary.schedulers.members, *self.parameters.named.values()]
         for module in self.parameters.model.modules():
-            names = module._buffers.keys() - module._non_persistent_buffers_set
+            names = set(module._buffers.keys()) - module._non_persistent_buffers_set
             objects += [module._buffers[name] for name in names]
         for optimizer in self.optimizers.members:
             states = [*optimizer.state.values()]

@@ -132,16 +132,18 @@ class ModuleScanner:
             or not is_library_module(type(value).__module__)
         )
 
-    def _list_contents(self, root: object) -> list[object]:
+    def _list_contents(self, root: object) -> list[Any]:
         """Return `root` and the objects that it contains, the nearest ones first."""
         contents: dict[int, object] = {}
-        pending = deque([root])
+        pending = deque[Any]([root])
         while pending and len(contents) < MAX_OBJECT_COUNT:
             value = pending.popleft()
             if not (type(value) in SCALAR_TYPES or id(value) in contents or value in self._saved):
                 contents[id(value)] = value
                 if self._has_visible_attributes(value):
                     pending.appendleft(vars(value))
+                if names := self._saved.attribute_names.get(id(value)):
+                    value = {key: item for key, item in value.items() if key not in names}
                 pending.extend(item for _, item in list_named_items("", value))
         return [*contents.values()]
 
@@ -151,7 +153,9 @@ class ModuleScanner:
         """`variables` lets the attributes that share an object share its variable."""
         contents = []
         for item in self._list_contents(value):
-            if id(item) not in variables:
+            if id(item) not in variables and (names := self._saved.attribute_names.get(id(item))):
+                variables[id(item)] = OtherEntryVariable("", item, names)
+            elif id(item) not in variables:
                 if _get_package(item) == "transformers" and hasattr(item, "save_pretrained"):
                     variables[id(vars(item))] = OtherEntryVariable("", vars(item), _METADATA_KEYS)
                 variables[id(item)] = create_content_variable("", item, MAX_COPY_BYTES)

@@ -4,6 +4,9 @@ A *trial* repeats the step's own batches, while the dirty attributes have their 
 It precedes the step as a warm-up if the previous one has predicted a stale read. Otherwise it
 follows the step, like the repetition of an aborted one, and the submission waits for it. The job
 gets only the step's own results, unless the program leaves its loop after a preceding trial.
+
+An *early trial* resets only what has first changed between two steps, and never refuses. If it
+passes, the job's record says so from the start, which admits a process that misses the change.
 """
 
 import logging
@@ -65,6 +68,7 @@ class _Trial:
     """That of a trial that precedes its step. A `break` submits it instead of the step's."""
     results: dict[int, Summary] = field(default_factory=dict)
     earlier_results: tuple[dict[int, Summary], ...] = ()
+    is_early: bool = False
     has_begun: bool = False
     is_finished: bool = False
 
@@ -163,6 +167,11 @@ class StepTrials:
         if self._trial and not self._is_framework:
             self._state_reads = StateReadHook(self._model)
 
+    def end_evaluation(self) -> None:
+        """Call this after a `use_saved_state()` block that follows `submit_gradients`."""
+        if not self._is_framework:
+            self.guard.end_evaluation()
+
     def record_state_read(self) -> None:
         if self._state_reads:
             self._state_reads.has_read = True
@@ -250,18 +259,22 @@ class StepTrials:
             self._core._wait_for_outcome()
         return self._core._is_step_discarded
 
+    def _find_differences(self, *repetitions: dict[int, Summary]) -> dict[str, bool]:
+        is_on_host = self._state.parameters.device.type == "cpu"
+        tolerance = step_results.HOST_TOLERANCE if is_on_host else step_results.DEVICE_TOLERANCE
+        differences: dict[str, bool] = {}
+        for index, expected in self._results.items():
+            actual = [results.get(index, dict.fromkeys(expected)) for results in repetitions]
+            differences |= step_results.find_differences(actual, expected, tolerance)
+        return differences
+
     def _compare_results(self, trial: _Trial) -> None:
         self._trial_count, paths = self._trial_count + 1, self._untested_paths & trial.reset_paths
         if self._is_discarded or not all(map(step_results.is_finite, self._results.values())):
             self._untested_paths = set()  # The job uses neither result.
             return
-        is_on_host = self._state.parameters.device.type == "cpu"
-        tolerance = step_results.HOST_TOLERANCE if is_on_host else step_results.DEVICE_TOLERANCE
-        differences: dict[str, bool] = {}
         repetitions = *trial.earlier_results, trial.results
-        for index, expected in self._results.items():
-            actual = [results.get(index, dict.fromkeys(expected)) for results in repetitions]
-            differences |= step_results.find_differences(actual, expected, tolerance)
+        differences = self._find_differences(*repetitions)
         if differences and trial.submission and self._is_base_undone():
             self._untested_paths = set()
             return
@@ -305,14 +318,21 @@ class StepTrials:
     def _finish_trial(self, trial: _Trial) -> StepSubmission | None:
         assert trial.has_begun or self._core._is_step_discarded
         trial.is_finished = True
+        is_finite = all(map(step_results.is_finite, self._results.values()))
+        if trial.is_early and is_finite and not self._find_differences(trial.results):
+            self.guard.record_early_trial(trial.reset_paths)
         self._substitution.close()
         if trial.submission is None:
             return None
-        self._compare_results(trial)
-        if not self._votes.combine_flags(bool(self._untested_paths & trial.reset_paths))[0]:
+        if trial.is_early:
+            following = _Trial(self.guard.list_reset_paths(), trial.submission)
+        else:
+            self._compare_results(trial)
+            results = *trial.earlier_results, trial.results
+            following = _Trial(trial.reset_paths, trial.submission, earlier_results=results)
+        if not self._votes.combine_flags(bool(self._untested_paths & following.reset_paths))[0]:
             return self._add_record(trial.submission)
-        results = *trial.earlier_results, trial.results
-        self._trial = _Trial(trial.reset_paths, trial.submission, earlier_results=results)
+        self._trial = following
         return None
 
     def finish_step(
@@ -332,22 +352,23 @@ class StepTrials:
         # A periodic log of a tested statistic does not delay the update of each such step.
         is_unpredicted = self._predicts_trials and trial is None
         tested_paths = self.guard.find_tested_statistics() if is_unpredicted else set()
-        paths = self.guard.finish_computation(is_contributed=is_contributed) - tested_paths
-        self._untested_paths = paths
+        paths, early_paths = self.guard.finish_computation(is_contributed=is_contributed)
+        self._untested_paths = paths = paths - tested_paths
         if lost_paths := [path for path in paths if not self.guard.scanner.is_resettable(path)]:
             raise create_refusal(lost_paths, "it is too large for a test with its initial value")
-        if trial or paths:
+        if trial or paths or early_paths:
             self._record_results(contribution, weight)
         if trial:
             self._compare_results(trial)
         is_expected = self._predicts_trials and self.guard.is_trial_expected()
-        flags = bool(self._untested_paths), is_expected
-        is_due, self._is_trial_expected = self._votes.combine_flags(*flags)
+        flags = bool(self._untested_paths), bool(early_paths), is_expected
+        is_due, is_early, self._is_trial_expected = self._votes.combine_flags(*flags)
         submission = prepare_submission(contribution)
-        if not is_due:
+        if not (is_due or is_early):
             return self._add_record(submission)
-        held = _copy_submission(submission)
-        self._trial, self.repeated_step = _Trial(self.guard.list_reset_paths(), held), self._step
+        reset_paths = early_paths if is_early else self.guard.list_reset_paths()
+        self._trial = _Trial(reset_paths, _copy_submission(submission), is_early=is_early)
+        self.repeated_step = self._step
         return None
 
     def close(self, error: BaseException | None) -> EpochfenceError | None:

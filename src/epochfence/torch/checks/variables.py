@@ -7,9 +7,10 @@ import random
 import sys
 import sysconfig
 from collections import deque
-from collections.abc import Callable, Collection, Iterable, Iterator, MutableMapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, MutableMapping
 from contextlib import contextmanager, suppress
 from functools import cache, partial
+from inspect import getattr_static
 from operator import is_
 from typing import Any, Self
 
@@ -243,6 +244,18 @@ def list_named_items(name: str, value: Any) -> list[tuple[str, Any]]:
     return [(f"{name}[{key!r}]", item) for key, item in items if type(item) not in SCALAR_TYPES]
 
 
+class SavedAttributes:
+    """The attributes of `owner` that its saved `state` has under their own names."""
+
+    def __init__(self, owner: object, state: Mapping[str, Any]) -> None:
+        self.namespace = vars(owner)
+        self.names = {
+            name
+            for name, value in state.items()
+            if isinstance(name, str) and is_equal(getattr_static(owner, name, self), value)
+        }
+
+
 class SavedObjects:
     """The objects that the job restores or seeds, which are therefore no variables."""
 
@@ -251,6 +264,9 @@ class SavedObjects:
         self._objects = {id(each): each for each in (*objects, *defaults)}
         tensors = (each for each in self._objects.values() if isinstance(each, Tensor))
         self._addresses = set(map(find_storage_address, tensors)) - {None}
+        owners = (each for each in self._objects.values() if isinstance(each, SavedAttributes))
+        self.attribute_names = {id(each.namespace): each.names for each in owners}
+        """By the id of a partly saved object's `__dict__`, its saved keys."""
 
     def __contains__(self, value: object) -> bool:
         return id(value) in self._objects or (
