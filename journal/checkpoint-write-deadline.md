@@ -26,5 +26,7 @@ so an epoch's holder outside the write counts too.
 
 **Cost.** A replaceable disk that needs over 30 s and 8 times the others' time now loses its stripes one commit earlier, and the unsaved first step is aborted once.
 A rollback beside a required disk that is slower than the deadline must be repeated.
+The simulator compared 80 jobs with slow but working disks: 2 to 5 groups, and writes of 45 s or 100 s on one to all disks. All saved the step, 21 sooner and 8 later than before.
+The worst had four of five disks at 100 s, and took 211 s instead of 101 s, since a suspended disk returns after 30 s and times out again.
 
 **Tests.** `tests/scenarios/test_last_checkpoints.py`, from `test_drain_ends_for_any_number_of_hung_base_checkpoint_writes` on.

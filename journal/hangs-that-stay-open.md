@@ -11,6 +11,7 @@ A model fixer reviewed these rows of the known issues. Each has a strict expecte
 | After a computation of over 6 s, a job-wide hang takes over 60 s. | A cap would restart all groups whenever a periodic evaluation grows beyond it. | The expected failure's simulator run, with a restart of the members. |
 | A hang beside Accelerate's barrier costs 40 s. | A main process that writes a file [looks the same](accelerate-hang-before-main-check.md). | The test's control omits the read. |
 | A partition passes the probes. | Each epoch reveals only one center's links. Probes on the data's path would change the detector, which needs runs at scale. | The test's control stops the minority. |
+| A link loses only large packets, and its group is removed as hung. | The same: the probes are small. | Only the test's control, in which no packet is lost. No real MTU was changed. |
 | A stream without a cursor is read from its start. | There is no position to save. | The tests of stateful streams. |
 | A member advertises loopback before a `localhost` service starts. | A job of one machine works that way. A public port would expose it, and a failure at the service's start would end it. | The test's control, and `test_member_beside_a_public_service_advertises_its_interface`. |
 | A lost, partitioned service's transfers have no logged end. | No remaining process knows their ids. The new term's `TransferFence` aborts them. | None is needed. |

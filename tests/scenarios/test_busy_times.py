@@ -295,3 +295,13 @@ def test_hang_of_a_drained_group_is_detected(is_own_request):
     job.heartbeat_fields[1]["busy_seconds"] = 100_000
     job.run_for(35)
     check_promise(get_group_state(job, 1) == "hung")
+
+
+@parametrize_trigger("loses_packets", False, True, "a blocked all-reduce looks like a hang")
+def test_group_whose_link_loses_large_packets_is_not_hung(loses_packets):
+    """Group 2 sends heartbeats and waits in the all-reduce, which the others have finished."""
+    job = start_training_job(3, 2)
+    groups = (0, 1) if loses_packets else (0, 1, 2)
+    job.acknowledge_step(*groups, value=create_value(job.next_step))
+    job.run_for(40)
+    check_promise(not any(message.is_hung for message in job.get_messages(messages.Exclude, 2)))
