@@ -76,7 +76,7 @@ def test_resume_on_empty_disks_lists_no_lost_checkpoint(restarts_service):
     check_promise(not lost, lost)
 
 
-@parametrize_trigger("restarts_service", True, False, "the service keeps its view of the store")
+@pytest.mark.parametrize("restarts_service", [True, False])
 def test_service_resumes_the_upload_of_another_deployment(restarts_service):
     runner, store = start_job(options="""retained_uploads=1 'run_id="run"'""")
     stop_job(runner)

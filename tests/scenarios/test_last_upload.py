@@ -168,22 +168,25 @@ def test_shutdown_records_the_last_checkpoint_on_the_groups():
         assert commit.checkpoint.step == commit.value.step == runner.job.invariants.saved_step
 
 
+@pytest.mark.parametrize("fault", ["is_down", "is_read_only"])
 @pytest.mark.parametrize("outage_seconds", [1, 50])
-def test_shutdown_in_an_outage_trains_until_the_store_answers(outage_seconds):
+def test_shutdown_in_an_outage_trains_until_the_store_answers(outage_seconds, fault):
     runner, store = start_job()
-    store.is_down, saved_step = True, runner.job.invariants.saved_step
+    setattr(store, fault, True)
+    saved_step = runner.job.invariants.saved_step
     runner.job.services[0].machine.start_shutdown()
     runner.run_script(f"sleep {outage_seconds}\nexpect A last_step.is_pending=True")
     assert runner.job.invariants.saved_step > saved_step + outage_seconds // 2
-    store.is_down = False
+    setattr(store, fault, False)
     runner.run_script("sleep 30")
     assert_last_step_is_sealed(runner)
 
 
+@pytest.mark.parametrize("fault", ["is_down", "is_read_only"])
 @pytest.mark.parametrize("is_triggered", [False, True])
-def test_restart_after_a_shutdown_in_an_outage_resumes(is_triggered):
+def test_restart_after_a_shutdown_in_an_outage_resumes(is_triggered, fault):
     runner, store = start_job()
-    store.is_down = True
+    setattr(store, fault, True)
     if is_triggered:
         runner.job.services[0].machine.start_shutdown()
     runner.run_script("sleep 70")
@@ -192,3 +195,11 @@ def test_restart_after_a_shutdown_in_an_outage_resumes(is_triggered):
     saved_step = runner.job.invariants.saved_step
     runner.run_script("sleep 60")
     assert runner.job.invariants.saved_step > saved_step + 1
+
+
+def test_shutdown_of_a_service_that_could_not_claim_the_index_keeps_the_epoch():
+    runner, store = start_job()
+    store.is_read_only = True
+    runner.run_script("kill A\nstart A\nsave-steps A 0,1,2\nsleep 5")
+    runner.job.services[0].machine.start_shutdown()
+    runner.run_script("sleep 70\nkill A\nstart A\nsave-steps A 0,1,2")

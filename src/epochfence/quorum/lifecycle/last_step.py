@@ -6,7 +6,7 @@ from epochfence.quorum.lifecycle import departures
 from epochfence.quorum.replication.checkpoints import get_head_holders
 from epochfence.quorum.state import JobState
 from epochfence.quorum.store import coordinator as store
-from epochfence.quorum.store.index import probe_index
+from epochfence.quorum.store.index import probe_index_write
 
 BOUNDARY_TIMEOUT_SECONDS = 5.0
 """A shutdown aborts a longer step. The disks may then have that step, although it is not saved."""
@@ -16,7 +16,7 @@ def _may_end_epoch(state: JobState) -> bool:
     """The next service needs the store to start an epoch, but not to continue the current one."""
     if state.store.view.url is None or not state.get_members():
         return True
-    return probe_index(state, state.store.shutdown_started_at)
+    return probe_index_write(state, state.store.shutdown_started_at)
 
 
 def _is_shutdown_delayed(state: JobState) -> bool:

@@ -38,7 +38,7 @@ class IndexView:
         self.failure_count = 0
         self._has_write_failed = False
         """Only a write clears that error, since reads may work while writes fail."""
-        self.answered_at = self.changed_at = self.retry_at = -math.inf
+        self.answered_at = self.written_at = self.changed_at = self.retry_at = -math.inf
         self._unsealed_base: StoreIndex | None = None
         """The last write without a seal was to replace this version."""
 
@@ -62,6 +62,8 @@ class IndexView:
         self.has_unlisted_uploads = result.has_unlisted_uploads
         if result.index != self.index:
             self.index, self.changed_at = result.index, now
+        if result.is_written:
+            self.written_at = now
         if result.is_written or not self._has_write_failed:
             self.error, self.failure_count, self._has_write_failed = "", 0, False
 

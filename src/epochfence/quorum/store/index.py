@@ -99,6 +99,20 @@ def probe_index(state: JobState, since: float) -> bool:
     return has_answered
 
 
+def probe_index_write(state: JobState, since: float) -> bool:
+    """Like `probe_index`, but require a write if this term has claimed the index.
+
+    A full or throttled bucket still answers reads. The probe changes only the index's version.
+    """
+    view, job = state.store.view, state.job
+    if not (job and view.index and view.index.term == state.term and is_index_of(state, job)):
+        return probe_index(state, since) and not view.error  # The claim's write may have failed.
+    is_written = view.is_known and view.written_at >= since
+    if not is_written and can_write_index(state):
+        write_index(state, job, view.index)
+    return is_written
+
+
 def can_write_index(state: JobState) -> bool:
     return state.store.view.is_known and _can_send_request(state)
 

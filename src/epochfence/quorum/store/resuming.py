@@ -227,6 +227,10 @@ def review_lost_disks(state: JobState) -> None:
         return
     resume.record_arrivals(state)
     if upload := resume.find_sealed_head(state):
+        # Another deployment may have continued the job since this service read the index.
+        since = max(state.store.last_arrival_at, state.now - store_index.REFRESH_SECONDS)
+        if not store_index.probe_index(state, since):
+            return
         assert state.commit is not None
         commit = replace(state.commit, checkpoint=upload.snapshot, has_head_checkpoint=False)
         state.history.amend_commit(commit)

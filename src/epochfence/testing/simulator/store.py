@@ -34,6 +34,8 @@ class SimulatedStore:
         self.index: StoreIndex | None = None
         self.unreachable_hosts: set[str] = set()
         self.is_down = False
+        self.is_read_only = False
+        """Every write fails, as in a full bucket."""
         self.timeout_probability = 0.0
         """A request that times out may take effect at once, later or never."""
         self.witnessed_epoch_count = self.seal_count = 0
@@ -55,7 +57,7 @@ class SimulatedStore:
             result = IndexResult(request, self.index)
             service.schedule_action(world.draw_delay(), partial(on_result, result))
 
-        if not self._is_reachable(service):
+        if not self._is_reachable(service) or (self.is_read_only and request.index):
             service.schedule_action(world.random.uniform(0, TIMEOUT_SECONDS), failure)
         elif world.random.random() < self.timeout_probability:
             service.schedule_action(world.random.uniform(0, TIMEOUT_SECONDS), failure)
@@ -117,6 +119,8 @@ class SimulatedStore:
         error = ""
         if not self._is_reachable(member) or self._world.random.random() < self.timeout_probability:
             error = UNREACHABLE_ERROR
+        elif self.is_read_only:
+            error = "the store is full"
         elif member.disk.chunks.get(checksum, 0) & mask != mask:
             error = "the disk lacks the stripe"
         else:
