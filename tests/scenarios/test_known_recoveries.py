@@ -110,7 +110,7 @@ def test_standby_that_reaches_the_store_takes_over(stops_service):
     check_promise(runner.job.invariants.saved_step > saved_step + 2)
 
 
-@parametrize_trigger("is_old_copy", False, True, "only rank 0 and empty ranks show a lost disk")
+@pytest.mark.parametrize("is_old_copy", [False, True])
 def test_job_resumes_beside_two_damaged_rank_disks(is_old_copy):
     runner = ScenarioRunner(seed=0)
     runner.run_script("""

@@ -1,11 +1,13 @@
 """A stop uploads and seals the last saved step, and the status says what is missing otherwise."""
 
 import dataclasses
+from functools import partial
 
 import pytest
 from jobs.known_issues import check_promise, parametrize_trigger
 from scenarios.test_witness import start_job, stop_job
 
+from epochfence.protocol.service_messages import Leave
 from epochfence.quorum.store.coordinator import MIN_FINAL_RETRY_SECONDS
 from epochfence.testing.simulator.store import SimulatedStore
 
@@ -203,3 +205,31 @@ def test_shutdown_of_a_service_that_could_not_claim_the_index_keeps_the_epoch():
     runner.run_script("kill A\nstart A\nsave-steps A 0,1,2\nsleep 5")
     runner.job.services[0].machine.start_shutdown()
     runner.run_script("sleep 70\nkill A\nstart A\nsave-steps A 0,1,2")
+
+
+def leave_for_restart(runner):
+    for member in runner.job.iter_members():
+        for leave in (Leave(can_step=True, needs_restart=True), Leave(can_step=False)):
+            member.run_action(partial(member.send_reply, leave))
+
+
+@pytest.mark.parametrize("is_down", [False, True])
+def test_restart_into_an_earlier_loop_needs_no_store(is_down):
+    runner, store = start_job(options="has_launchers=true")
+    store.is_down = is_down
+    leave_for_restart(runner)
+    runner.run_script("sleep 3")
+    assert not any(runner.job.iter_members()) and not store.seal_count
+    for group in GROUPS:
+        runner.job.members[group][0].has_exited_cleanly = False
+    runner.run_script("start 0,1,2\nsave-steps A 0,1,2")
+
+
+def test_drain_during_a_restart_into_an_earlier_loop_uploads_the_last_step():
+    runner, _ = start_job()
+    runner.run_script("hold 0,1,2 A CheckpointWritten")
+    leave_for_restart(runner)
+    runner.run_script("wait-held 0,1,2")
+    drain_groups(runner)
+    runner.run_script("sleep 1\nrelease 0,1,2\nsleep 10")
+    assert_last_step_is_sealed(runner)

@@ -220,6 +220,21 @@ class ServiceSession:
         self._context.effects += [SendToService(session, vote), CloseSession(session)]
         self._retry_failed_sync()
 
+    def _has_old_rank(self) -> bool:
+        """A holder's ranks sync their stripes before it acknowledges a step.
+
+        Only a checkpoint of that step or a later one replaces them. The ranks of a leader that was
+        a member may have joined it before that write.
+        """
+        context = self._context
+        epoch, acknowledgement = context.membership.epoch, context.progress.acknowledgement
+        if self.was_member or not (epoch and acknowledgement):
+            return False
+        if acknowledgement.epoch != epoch.number or context.group not in epoch.holders:
+            return False
+        steps = (join.description.stored_step for join in self._ranks.get_joins())
+        return any(step is not None and step < acknowledgement.value.step for step in steps)
+
     def create_report(
         self,
         known_epoch: tuple[int, Term, int] | None,
@@ -266,6 +281,7 @@ class ServiceSession:
             knows_saved_step=context.knows_saved_step,
             rank_epoch_number=max(join.description.epoch_number for join in joins),
             has_empty_rank=any(join.description.job_id is None for join in joins),
+            has_old_rank=self._has_old_rank(),
             learner_checksums=(
                 role.get_checksums() if isinstance(role, HealDriver) and not is_broken else ()
             ),

@@ -329,6 +329,8 @@ class RankDescription(Record, frozen=True):
     """A warm-up of this program has had the result of a step with the same inputs."""
     stored_repetition: tuple[int, int, int] | None = None
     """The step, batch index and contributor count of the previous process's first repetition."""
+    stored_step: int | None = None
+    """The highest step of an update or checkpoint on its disk, or NO_STEP. None if unknown."""
 
 
 class LinkPosition(Record, frozen=True):

@@ -146,6 +146,8 @@ class Report(Message, frozen=True):
     """These are by rank, unless no rank has declared one."""
     machine_ids: tuple[MachineId, ...] = ()
     """These are by rank."""
+    has_old_rank: bool = False
+    """A rank's disk ends before the stripe that it synced for `progress.acknowledgement`."""
 
 
 class Vote(Message, frozen=True):
@@ -388,7 +390,7 @@ class Leave(Message, frozen=True):
     is_from_signal: bool = False
     """The program did not request this drain, so it stays in its loop."""
     needs_restart: bool = False
-    """From a rank: a rollback has returned to an earlier loop of its program."""
+    """A rollback has returned to an earlier loop of a rank's program."""
 
 
 class GroupBroken(Message, frozen=True):

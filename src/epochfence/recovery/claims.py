@@ -117,6 +117,7 @@ def is_update_refuted(
             or acknowledgement.order < (claim.epoch, step, claim.attempt)
             or report.membership.first_epoch > claim.epoch
             or (report.has_empty_rank and not report.was_member)
+            or (report.has_old_rank and acknowledgement.order[:2] == (claim.epoch, step))
         ):
             lacking.add(group)
     holders = epoch.holders if claim.epoch == epoch.number else claim.groups

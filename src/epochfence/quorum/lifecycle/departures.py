@@ -307,6 +307,14 @@ def _find_needed_sources(state: JobState, leaving: list[Group]) -> set[Group]:
     return groups if is_copying else set()
 
 
+def _is_restarting(state: JobState, group: Group) -> bool:
+    """Return whether `group` returns at once, so that its leave needs no upload and no seal."""
+    run, departure = group.run, group.departure
+    is_commanded = departure.drain_connections or departure.is_command_repeated
+    is_stopped = run.is_drained_by_signal or run.is_launcher_stopping or is_commanded
+    return run.needs_restart and not (is_stopped or state.run_end.is_stop_pending)
+
+
 def advance_departures(state: JobState) -> None:
     is_stalled = is_boundary_unreachable(state)
     draining = [group for group in state.groups if group.departure.is_drain]
@@ -324,7 +332,8 @@ def advance_departures(state: JobState) -> None:
     if can_continue and state.change.causes:
         return  # The next epoch is about to start.
     is_stored = can_continue or not any(can_store_last_step(state, g) for g in leaving)
-    is_stored = is_stored or (store_head(state) and upload_last_step(state))
+    is_stop = state.store.final_snapshot or not all(_is_restarting(state, g) for g in leaving)
+    is_stored = is_stored or (store_head(state) and (not is_stop or upload_last_step(state)))
     is_serving = not can_continue and has_readers(state)
     expected_run = math.inf if can_continue else _find_first_expected_run(state)
     waiting = {g.id for g in list_repeating_groups(state)} if _may_all_groups_close(state) else ()

@@ -73,7 +73,9 @@ def handle_leave(state: JobState, group: Group, message: Leave) -> None:
         runs.assign_runs(state)
     if message.can_step or message.is_drain:
         group.departure.request_drain()
-        group.run.record_drain_request(is_from_signal=message.is_from_signal)
+        group.run.record_drain_request(
+            is_from_signal=message.is_from_signal, needs_restart=message.needs_restart
+        )
     if not message.can_step:
         # A group outside the job has had no part in the run, which a growth may let it join.
         if not group.departure.is_drain and group.id < state.settings.group_count:

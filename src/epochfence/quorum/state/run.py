@@ -141,6 +141,8 @@ class GroupRun:
         self.known_stop: Stop | None = None
         """What the leader knows. None until the current session's report is evaluated."""
         self.has_requested_stop = self.has_requested_drain = self.is_drained_by_signal = False
+        self.needs_restart = False
+        """It leaves only to repeat an earlier loop of its program."""
         self.has_closed = False
         """Its program has closed the Replica, and so takes no further part in the run."""
         self.has_completed_stage = False
@@ -188,8 +190,8 @@ class GroupRun:
     def record_stop_request(self) -> None:
         self.has_requested_stop = True
 
-    def record_drain_request(self, *, is_from_signal: bool) -> None:
-        self.has_requested_drain = True
+    def record_drain_request(self, *, is_from_signal: bool, needs_restart: bool) -> None:
+        self.has_requested_drain, self.needs_restart = True, needs_restart
         self.is_drained_by_signal |= is_from_signal
 
     def record_close(self) -> None:

@@ -56,6 +56,9 @@ class DiskLosses:
     def _count_groups(self, offset: int) -> int:
         return len({loss.group for loss in self._losses[offset:]})
 
+    def has_lost_disk(self, group: int) -> bool:
+        return any(loss.group == group for loss in self._losses)
+
     def count_losses_since_epoch(self, number: int) -> int:
         return self._count_groups(self._epoch_offsets[number].losses)
 
