@@ -52,5 +52,5 @@ def test_standby_of_a_previous_job_takes_over(fault):
         sleep 60
     """)
     status = runner.job.services[1].machine.get_status()
-    assert status.counters["commits"] or "no group has reported" in status.stall_reason
+    assert status.counters["commits"] or "with an empty --data-dir" in status.stall_reason
     check_promise(status.counters["commits"], status.stall_reason)

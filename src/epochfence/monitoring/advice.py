@@ -13,7 +13,8 @@ _LINK_ADVICE = (
 _STORE_ADVICE = {
     "waiting for the store": (
         "Restore the service's access to the store, its credentials and its index. The job then "
-        "continues by itself, or names what else it needs. Only if the store is permanently lost, "
+        "continues by itself, or names what else it needs. If a standby can reach the store, stop "
+        "this service, so that the standby takes over. Only if the store is permanently lost, "
         "run `epochfence recover`, which prints what --force would abandon."
     ),
     "has not stopped in order": (
@@ -110,6 +111,12 @@ _REASON_ADVICE: dict[StallKind, dict[str, str]] = {
             "job needs new data directories."
         ),
         "pass --run-id": "Pass that run id to resume the stored job, or use another URL.",
+        "for the service with that log": (
+            "All groups already run. Start the service or standby that was last active, with its "
+            "data directory, or move the named groups to their current directories. If neither "
+            "exists, run `epochfence recover`, which prints what --force would abandon. Forcing "
+            "discards any later step that only other disks have."
+        ),
         "to confirm their reports": "If this lasts, resume or reconnect the named groups.",
     },
     "below_minimum": {
@@ -133,7 +140,8 @@ _REASON_ADVICE: dict[StallKind, dict[str, str]] = {
             "Start the absent groups with their data directories, and delete none. If they are "
             "permanently lost, use `epochfence rollback` with a complete retained checkpoint. "
             "Otherwise force the recovery if the reason names an upload, or start a new job from "
-            "your last export."
+            "your last export. If another service was active after this one, first stop this one, "
+            "and run `epochfence recover --take-over` and `--force` on that one."
         ),
     },
     "blocked": {
@@ -152,6 +160,11 @@ _REASON_ADVICE: dict[StallKind, dict[str, str]] = {
     "standby": {
         "no group asks": (
             "Either the groups use another service, whose status you should read, or they are down."
+        ),
+        "has the log of job": "Restart this standby with an empty --data-dir. It then takes over.",
+        "with an empty data directory": (
+            "If the groups were restored from a backup, restart this standby with an empty "
+            "--data-dir, and do not force it. Otherwise start the groups that it waits for."
         ),
         "enough groups ask": "Nothing. It is taking over.",
         "never creates one": "Start `epochfence serve` without --standby, or launcher 0.",

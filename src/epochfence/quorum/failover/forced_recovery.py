@@ -69,16 +69,17 @@ def _describe_risk(state: JobState) -> str:
         if not state.is_recovered:
             ahead = {g for g, report in reports if find_lost_commit(report, epoch)}
             absent = list({*absent, *ahead})
-    holders = format_groups(absent) if absent else "groups outside this service's --groups"
     if epoch is None:
+        holders = format_groups(absent) if absent else "groups outside this service's --groups"
         return f"A new job starts at step 0, and abandons any job on the disks of {holders}."
+    disks = f"the current or former disks of {format_groups(absent)}"
+    disks = disks if absent else "disks that no running group uses"
     position = f"saved step {commit.value.step}" if commit else "its initial state"
     if size := generations.find_forced_size(state, epoch.job, is_recovered=state.is_recovered):
         position += f" with min_replicas={size.min_replicas} and groups={size.group_count}"
     return (
         f"Job {epoch.job.full_id} continues from epoch {epoch.number} and {position}, and may "
-        f"abandon any later saved step on the current or former disks of {holders}. "
-        "It gets a new id."
+        f"abandon any later saved step on {disks}. It gets a new id."
     )
 
 

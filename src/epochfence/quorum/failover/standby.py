@@ -246,6 +246,13 @@ class Election:
     def _explain_obstacle(self, obstacle: str) -> str:
         if self.find_newest_epoch() is None:
             return recovery.NO_JOB_REASON if self.is_automatic else obstacle
+        voted_ids = {vote.hello.job_id for vote in self._votes.values()} - {None}
+        logged = self._logged_epoch
+        if logged and voted_ids and logged.job.job_id not in voted_ids:
+            return (
+                f"its data directory has the log of job {logged.job.job_id}, but the groups belong "
+                f"to job {min(filter(None, voted_ids))}; restart it with an empty --data-dir"
+            )
         return obstacle.replace(FORCE_COMMAND, f"`{MANUAL_COMMAND}` followed by {FORCE_COMMAND}")
 
     def review_votes(self, now: float, delay: float) -> bool:
