@@ -233,3 +233,18 @@ def test_drain_during_a_restart_into_an_earlier_loop_uploads_the_last_step():
     drain_groups(runner)
     runner.run_script("sleep 1\nrelease 0,1,2\nsleep 10")
     assert_last_step_is_sealed(runner)
+
+
+@parametrize_trigger("has_outage", False, True, "the epoch has ended before the outage begins")
+def test_restart_after_an_outage_during_the_last_upload_resumes(has_outage):
+    runner, store = start_job()
+    runner.run_script("hold 0,1,2 A CheckpointWritten")
+    runner.job.services[0].machine.start_shutdown()
+    runner.run_script("sleep 1")
+    store.is_read_only = has_outage
+    runner.run_script("release 0,1,2\nsleep 70\nkill A\nstart A\nsleep 60")
+    status = runner.job.services[0].machine.get_status()
+    assert status.counters["commits"] or "waiting for the store" in status.stall_reason
+    store.is_read_only = False
+    runner.run_script("save-steps A 0,1,2")
+    check_promise(status.counters["commits"], status.stall_reason)
