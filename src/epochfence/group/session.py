@@ -224,7 +224,8 @@ class ServiceSession:
         """A holder's ranks sync their stripes before it acknowledges a step.
 
         Only a checkpoint of that step or a later one replaces them. The ranks of a leader that was
-        a member may have joined it before that write.
+        a member may have joined it before that write. A disk without stripes may be a pool's spare,
+        whose predecessor is intact.
         """
         context = self._context
         epoch, acknowledgement = context.membership.epoch, context.progress.acknowledgement

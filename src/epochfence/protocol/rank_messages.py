@@ -330,7 +330,7 @@ class RankDescription(Record, frozen=True):
     stored_repetition: tuple[int, int, int] | None = None
     """The step, batch index and contributor count of the previous process's first repetition."""
     stored_step: int | None = None
-    """The highest step of an update or checkpoint on its disk, or NO_STEP. None if unknown."""
+    """The highest step of an update or checkpoint on its disk, if it has any."""
 
 
 class LinkPosition(Record, frozen=True):

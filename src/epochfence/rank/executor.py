@@ -184,7 +184,7 @@ class RankExecutor:
             has_warmup_check=self.warmup_check.is_enabled,
             has_matching_warmups=self.warmup_check.has_matching_warmups,
             stored_repetition=self.warmup_check.stored_repetition,
-            stored_step=max((e.step for e in self.store.list_stripe_files()), default=NO_STEP),
+            stored_step=max((e.step for e in self.store.list_stripe_files()), default=None),
         )
 
     def find_implicit_data(self) -> ImplicitData | None:

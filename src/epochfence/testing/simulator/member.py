@@ -106,7 +106,7 @@ class MemberProcess(Process):
             epoch_number=self.epoch.epoch if self.epoch else 0,
             knows_saved_step=self.machine.knows_saved_step,
             applied_step=self.machine.applied_step,
-            stored_step=max((step for step, _ in self.disk.steps.values()), default=NO_STEP),
+            stored_step=max((step for step, _ in self.disk.steps.values()), default=None),
         )
         identity = (self.group, self.rank, job.group_size, self.process_id)
         return ranks.Join(
