@@ -223,9 +223,9 @@ class ServiceSession:
     def _has_old_rank(self) -> bool:
         """A holder's ranks sync their stripes before it acknowledges a step.
 
-        Only a checkpoint of that step or a later one replaces them. The ranks of a leader that was
-        a member may have joined it before that write. A disk without stripes may be a pool's spare,
-        whose predecessor is intact.
+        The retention deletes them only once every member has synced that step's commit. The ranks
+        of a leader that was a member may have joined it before that write. A disk without stripes
+        may be a pool's spare, whose predecessor is intact.
         """
         context = self._context
         epoch, acknowledgement = context.membership.epoch, context.progress.acknowledgement

@@ -14,7 +14,7 @@ from epochfence.protocol.columns import MessageColumns
 from epochfence.protocol.own_checksums import select_own_checksums
 from epochfence.protocol.rank_messages import Join, RankCommand, RankReply
 from epochfence.protocol.records import HardState, ProgressRecord
-from epochfence.protocol.service_messages import Acknowledge, FromService, Refusal, Report
+from epochfence.protocol.service_messages import Acknowledge, FromService, Refusal
 from epochfence.testing.simulator.aggregator import SimulatedAggregator
 from epochfence.testing.simulator.invariants import require
 from epochfence.testing.simulator.service_aggregator import (
@@ -183,8 +183,6 @@ class LeaderShell:
                         self._job.invariants.check_acknowledgement(
                             self._member.group, acknowledgement
                         )
-                    elif isinstance(effect.message, Report) and effect.message.has_old_rank:
-                        self._check_old_rank()
                     self._sessions[effect.session][0].send_message(effect.message)
                 case CloseSession() if effect.session in self._sessions:
                     self._sessions[effect.session][0].close()
@@ -192,12 +190,6 @@ class LeaderShell:
                     self._writes.append(effect.memory)
                     if len(self._writes) == 1:
                         self._member.schedule_action(self._world.draw_delay(), self._complete_write)
-
-    def _check_old_rank(self) -> None:
-        """A recovery counts such a group as a lost disk, which may drop a claimed step."""
-        group, losses = self._member.group, self._job.invariants.disk_losses
-        is_damaged = losses.has_lost_disk(group) or bool(losses.deleted_checkpoint_steps)
-        require(is_damaged, "P7", f"group {group} has lost no disk, but reports has_old_rank")
 
     def _complete_write(self) -> None:
         memory = self._writes.popleft()

@@ -15,6 +15,7 @@ from epochfence.protocol.service_messages import (
     Heartbeat,
     Hello,
     Ping,
+    ProposalSynced,
     Refusal,
     ToService,
     WriteCheckpoint,
@@ -34,6 +35,7 @@ from epochfence.quorum.effects import (
 )
 from epochfence.quorum.service import ServiceMachine, StandbySettings
 from epochfence.testing.simulator import cold_start_checks, departure_checks
+from epochfence.testing.simulator.invariants import require
 from epochfence.testing.simulator.service_aggregator import (
     SimulatedServiceAggregators,
     SimulatedUplink,
@@ -74,6 +76,19 @@ class ServiceProcess(Process):
         self._is_recovery_delayed = False
         self._execute_effects()
 
+    def _check_old_ranks(self) -> None:
+        """The retention may prune an intact disk, but only of steps that every recovery knows."""
+        state, losses = self.machine.state, self._job.invariants.disk_losses
+        if state is None or state.adopted is None:
+            return
+        for group, report in state.recovery.reports.items():
+            record = report.progress.acknowledgement
+            if report.has_old_rank and record and record.value == state.adopted.value:
+                text = (
+                    f"the intact group {group} counts as lost in step {record.value.step}"
+                )
+                require(losses.has_lost_disk(group), "P7", text)
+
     def accept_connection(self, endpoint: Endpoint) -> None:
         self._attach_link(next(self._connection_ids), endpoint)
 
@@ -91,6 +106,8 @@ class ServiceProcess(Process):
             if isinstance(message, Hello) and self.machine.state:
                 self._aggregators.record_hello(message)
             self.machine.handle_message(connection, message, self.world.now)
+            if isinstance(message, ProposalSynced):
+                self._check_old_ranks()
             self._execute_effects()
 
         def handle_close() -> None:
