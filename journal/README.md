@@ -420,6 +420,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [An intact job resumed from its upload between two stages](stage-boundary-resumed-from-upload.md)
 - [An orderly stop left no seal](stop-left-no-seal.md)
 - [An orderly stop skipped its last upload](stop-skipped-last-upload.md)
+- [A rollback into an earlier loop waited for the store](loop-restart-waited-for-the-store.md)
 - [SIGTERM to a service in an outage of the store stalled the job](shutdown-in-an-outage-stalled-the-job.md)
 - [Another run's service took over a job](other-run-took-over-a-job.md)
 - [Closing groups did not wait for a group in an earlier stage](earlier-stage-missed-the-last-step.md)
@@ -590,6 +591,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A service with a slow disk admitted no learner](slow-service-disk-admitted-nobody.md)
 - [A slow writer corrupted a later checkpoint](reused-open-checkpoint.md)
 - [A standby confirmed a requeue](requeue-confirmed-by-a-standby.md)
+- [A running service resumed from a deleted upload](running-service-resumed-a-deleted-upload.md)
+- [A stall's advice was to start groups that already ran](advice-to-start-running-groups.md)
 - [A standby resumes from old disks beside a service with the current log](standby-overrode-a-current-log.md)
 - [A standby takes over with a log that a restore has abandoned](standby-revives-an-abandoned-log.md)
 - [A standby that failed to start was never retried](standby-never-retried.md)
@@ -605,7 +608,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [An admitted old disk dropped a saved step](admitted-old-disk-dropped-a-step.md)
 - [An interrupted resume from an upload repeated its recovery forever](interrupted-upload-resume-looped.md)
 - [An old disk completed proofs](old-disk-completed-proofs.md)
-- [An old disk of one rank blocks a resume (open)](old-rank-disk-blocks-a-resume.md)
+- [An old disk of one rank blocks a resume](old-rank-disk-blocks-a-resume.md)
 - [An unsaved step blocks a resume](unsaved-step-blocks-a-resume.md)
 - [An update log of 0.3.0 with a NaN in bfloat16 did not replay](old-log-with-nan-did-not-replay.md)
 - [An upgrade revived restore points that 0.4.0 had deleted](upgrade-revived-restore-points.md)

@@ -13,6 +13,7 @@ Real processes showed that heal, but not the refusal, in three forced starts.
 or if the wait is for an absent group. All four seeds pass.
 
 **Not covered.** A position can still be outdated if step 0 is replaced within one round trip of a heal's start, as when its source fails then.
-The leader refuses such an admission, so the worst result is the same stall. No seed has shown it.
+The leader refuses such an admission, so the worst result is the same stall. No seed has shown it, but the third test does, as an expected failure.
+A fix needs a position that is known to follow the heal's abort, and `Position` has no request id. That was not attempted. A second force ends the stall.
 
 **Tests.** `tests/scenarios/test_initial_state_replacement.py`. The first fails without the fix, and the second checks that the wait ends.

@@ -10,4 +10,6 @@ another job id. In the seed, a forced recovery had started the new job.
 **Why it stays.** The standby would have to discard a log that may be the only record of the earlier job's newest step. That was not attempted.
 On real processes, it took over after a restart with an empty directory.
 
+**Changed.** The standby's reason names both jobs and the remedy, which `tests/scenarios/test_stall_advice.py` follows.
+
 **Test.** An expected failure in `tests/scenarios/test_outdated_service_logs.py`, whose control empties the directory.

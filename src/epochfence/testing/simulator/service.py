@@ -84,9 +84,7 @@ class ServiceProcess(Process):
         for group, report in state.recovery.reports.items():
             record = report.progress.acknowledgement
             if report.has_old_rank and record and record.value == state.adopted.value:
-                text = (
-                    f"the intact group {group} counts as lost in step {record.value.step}"
-                )
+                text = f"the intact group {group} counts as lost in step {record.value.step}"
                 require(losses.has_lost_disk(group), "P7", text)
 
     def accept_connection(self, endpoint: Endpoint) -> None:
