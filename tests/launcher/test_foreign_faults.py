@@ -2,7 +2,6 @@
 
 import os
 import signal
-import socket
 from pathlib import Path
 
 import pytest
@@ -12,6 +11,7 @@ from launcher.test_known_outage_stalls import create_settings
 from launcher.test_pool import Pool, start_pool
 from launcher.test_run_end import create_command, wait_for_events
 
+from epochfence.launcher.environment import reserve_port
 from epochfence.launcher.group import GroupSupervisor
 from epochfence.launcher.output import ExceptionRecorder
 from epochfence.launcher.placement import Assignment, LauncherPosition, assign_groups
@@ -154,9 +154,13 @@ def test_spare_replaces_a_machine_after_the_drain_of_one_of_its_groups(workspace
     assert pool.wait_for_state(spare, "training").position == 2
 
 
-def test_spare_replaces_a_drained_machine_that_keeps_its_service(workspace):
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        quorum = f"127.0.0.1:{listener.getsockname()[1]}"
+@pytest.fixture
+def quorum():
+    with reserve_port(None) as reservation:
+        yield f"127.0.0.1:{reservation.getsockname()[1]}"
+
+
+def test_spare_replaces_a_drained_machine_that_keeps_its_service(workspace, quorum):
     pool = Pool(workspace, quorum, 1, "--groups=3")
     pool.start_machine(0, f"--listen={quorum}", "--heartbeat-timeout=10")
     pool.get_id(0)
