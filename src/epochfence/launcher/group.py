@@ -831,7 +831,7 @@ class GroupSupervisor:
         for process in self._processes.values():
             process.send_signal(signal_number)
 
-    async def drain_ranks(self, timeout: float | None) -> None:
+    async def drain_ranks(self, timeout: float | None, *, drains_launcher: bool = False) -> None:
         """Make the ranks exit at a step boundary, and restart them no more.
 
         The service drains the group. A scheduler may already have signalled the members, and a
@@ -850,7 +850,7 @@ class GroupSupervisor:
         is_reachable = time.monotonic() - self._watcher.requested_at < REQUEST_TIMEOUT_SECONDS
         if is_reachable:
             with suppress(RefusedError):
-                command = Drain(self.group, force=True, launcher_id=self.launcher_id)
+                command = Drain(self.group, True, self.launcher_id, drains_launcher=drains_launcher)
                 answer = await self._watcher.send_command(command, timeout)
         result = answer if isinstance(answer, CommandResult) else CommandResult(False, "")
         if result.is_successful:

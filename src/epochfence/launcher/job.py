@@ -860,7 +860,8 @@ class Launcher:
     async def _stop_groups(self) -> None:
         """Drain the running groups until the timeout or a second signal, then kill them."""
         timeout, groups = self._settings.drain_timeout, self._find_active_groups()
-        drains = [asyncio.create_task(group.drain_ranks(timeout=None)) for group in groups]
+        requests = (group.drain_ranks(None, drains_launcher=len(groups) > 1) for group in groups)
+        drains = list(map(asyncio.create_task, requests))
         aborts = []
         if not await self._wait_for_exits([], timeout):
             # A step that outlasts the timeout must not cost the last step its checkpoint.

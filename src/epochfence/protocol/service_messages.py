@@ -679,6 +679,8 @@ class Drain(Message, frozen=True):
     """If set, the command is refused unless this launcher started the group's rank 0."""
     aborts_step: bool = False
     """The group leaves on the last saved step, without waiting for the next step boundary."""
+    drains_launcher: bool = False
+    """The other groups of `launcher_id` leave by force too, so that all end on the same step."""
 
 
 class PendingDrain(Message, frozen=True):

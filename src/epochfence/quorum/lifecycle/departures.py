@@ -102,8 +102,17 @@ def start_leaving(state: JobState, group: Group, cause: RemovalCause) -> None:
     state.request_advance()
 
 
+def _drain_launcher(state: JobState, launcher_id: str | None) -> None:
+    """The launcher's commands for its other groups may arrive after the next step boundary."""
+    for group in state.get_members():
+        if group.session.hello and group.session.hello.launcher_id == launcher_id:
+            group.run.record_drain_command(is_from_launcher=True)
+            group.departure.request_drain()
+
+
 def handle_drain(state: JobState, connection: int, command: Drain) -> None:
     group = state.groups[command.group] if 0 <= command.group < len(state.groups) else None
+    was_launcher_stopping = group and group.run.is_launcher_stopping and group.departure.is_drain
     if group:
         group.run.record_drain_command(is_from_launcher=command.launcher_id is not None)
     if group is None and not 0 <= command.group < state.group_limit:
@@ -127,6 +136,8 @@ def handle_drain(state: JobState, connection: int, command: Drain) -> None:
         release_group(state, group)
         return
     else:
+        if command.drains_launcher and not was_launcher_stopping:
+            _drain_launcher(state, command.launcher_id)
         group.departure.request_drain(connection, is_forced=command.force)
         pending = PendingDrain(
             group.departure.is_forced, is_from_launcher=group.run.is_launcher_stopping
