@@ -1,12 +1,14 @@
 """A backup's restore omits a standby, whose log ends in a run that the restore has abandoned."""
 
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
 from msgspec.structs import replace
 from scenarios.scripted_job import CHECKPOINT, COMMIT, ScriptedJob, create_report, create_value
 from scenarios.test_job_settings import ADDRESS, record_epoch
 from scenarios.test_standby_progress import TICK_TIMES
 
 from epochfence.cli.job_options import create_quorum_settings
+from epochfence.monitoring.advice import select_advice
 from epochfence.protocol.records import CommitRecord, Fork, Term
 from epochfence.protocol.service_messages import Hello, Vote
 from epochfence.quorum.service import ServiceMachine, StandbySettings
@@ -49,6 +51,13 @@ def test_standby_does_not_continue_an_abandoned_log(live_step, has_rollback):
     assert standby.state is None
     reason = standby.get_status().stall_reason
     assert "two histories conflict" in reason and "with an empty data directory" in reason
+    assert "with an empty --data-dir" in select_advice("standby", reason)
+
+
+@parametrize_trigger("has_log", False, True, "that log may be the evidence against old disks")
+def test_standby_takes_over_a_restored_job(has_log):
+    standby, _, _ = run_election(has_log, has_rollback=False, live_step=LIVE_STEP)
+    check_promise(standby.state, standby.get_status().stall_reason)
 
 
 @pytest.mark.parametrize("has_rollback", [False, True])

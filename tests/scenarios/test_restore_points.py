@@ -261,7 +261,9 @@ def test_old_list_revives_no_deleted_point():
             [2, 8],
             True,
             marks=pytest.mark.xfail(
-                strict=True, reason="deleted_step covers no gap between points"
+                strict=True,
+                raises=AssertionError,
+                reason="deleted_step covers no gap between points",
             ),
         ),
     ],
