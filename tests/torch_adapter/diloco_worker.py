@@ -60,27 +60,33 @@ def count_received_bytes():
     return byte_count
 
 
-def inject_wrong_result(directory, step_index):
-    """That step's update is applied twice, and is undone only after group 0 has saved it."""
+def inject_wrong_result(directory, is_due):
+    """One update is applied twice, and is undone only after group 0 has saved its step.
+
+    Return a list that receives the index of that step, which is the first with `is_due(index)`.
+    """
     apply_update, restore_state = StateWorker._apply_timed, StateWorker._restore_state
-    path = directory / "records-0-0.jsonl"
+    path, step_indexes = directory / "records-0-0.jsonl", []
 
     def restore_late(state_worker, effect):
-        while f'"step": {step_index}, "batches"' not in path.read_text():
+        while f'"step": {step_indexes[0]}, "batches"' not in path.read_text():
             time.sleep(0.01)
         restore_state(state_worker, effect)
 
     def apply_twice(state_worker, update, link):
-        if link.step == step_index:
+        if is_due(link.step):
+            step_indexes.append(link.step)
+            (directory / "diverged-step.txt").write_text(str(link.step))
             StateWorker._apply_timed, StateWorker._restore_state = apply_update, restore_late
             apply_update(state_worker, update, link)
         return apply_update(state_worker, update, link)
 
     StateWorker._apply_timed = apply_twice
+    return step_indexes
 
 
-def train_member(directory, fragment_count, width, has_norm, has_faults, diverged_step=None):
-    """With `diverged_step`, the only fault is a wrong result of that step on group 2."""
+def train_member(directory, fragment_count, width, has_norm, has_faults, diverges=False):
+    """With `diverges`, the only fault is a wrong result on group 2, in an epoch of all groups."""
     from job_records import Recorder
 
     recorder, model = Recorder(directory), create_model(width, has_norm)
@@ -93,12 +99,14 @@ def train_member(directory, fragment_count, width, has_norm, has_faults, diverge
         for module in (*model, model):
             fully_shard(module, mesh=mesh)
     inner, outer_optimizer = create_optimizers(model)
-    healed_count = 0
-    if diverged_step and recorder.group == 2:
-        inject_wrong_result(directory, diverged_step)
+    healed_count, full_steps, diverged_steps = 0, [], []
+    if diverges and recorder.group == 2:
+        diverged_steps = inject_wrong_result(directory, lambda index: full_steps and index >= 4)
 
     def record_saved_step(saved):
         recorder.record_saved_step(saved)
+        if len(saved.batch_indexes) == 3:
+            full_steps.append(saved.index)
         (directory / f"received-{recorder.group}.txt").write_text(str(count_received_bytes()))
 
     diloco = DiLoCo(
@@ -136,8 +144,8 @@ def train_member(directory, fragment_count, width, has_norm, has_faults, diverge
             if not has_faults:
                 continue
             time.sleep(0.05)
-            if diverged_step:
-                healed_count += recorder.group == 2 and outer.index > diverged_step + 1
+            if diverges:
+                healed_count += any(outer.index > index + 1 for index in diverged_steps)
                 if healed_count == 6:
                     diloco.replica.request_stop()
                 continue

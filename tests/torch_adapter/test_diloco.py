@@ -21,12 +21,20 @@ from epochfence.torch import DiLoCo
 from epochfence.torch.diloco.partition import partition_parameters
 
 TIMEOUT_SECONDS = 180
+SERVICE_WITHOUT_LATE_REMOVALS = """
+from epochfence.cli import main
+from epochfence.quorum.failures import hangs
+
+assert hangs.LATE_SECONDS
+hangs.LATE_SECONDS = 1e9
+main()
+"""
 
 
-def create_cluster(directory, group_count=3, group_size=1, service_options=None, **options):
+def create_cluster(directory, group_count=3, group_size=1, service_keywords=None, **options):
     command = [sys.executable, worker.__file__, str(directory), json.dumps(options)]
     sizes = {"group_count": group_count, "group_size": group_size}
-    return Cluster(directory, command=command, service_options=service_options or {}, **sizes)
+    return Cluster(directory, command=command, **sizes, **(service_keywords or {}))
 
 
 def wait_for_success(cluster, members):
@@ -137,16 +145,21 @@ def test_survives_a_nan_a_kill_and_a_heal_onto_an_empty_disk(tmp_path, fragment_
 
 @parametrize_trigger("keeps_step", False, True, "a group that misses a step restores its optimizer")
 def test_removed_contributor_keeps_the_inner_step_of_its_saved_batches(tmp_path, keeps_step):
-    """Group 2 contributes to step 4, and is removed for its checksum before that step is saved."""
+    """Group 2 contributes to a step, and is removed for its checksum before that step is saved."""
     options = {"fragment_count": 1, "width": 8, "has_norm": False}
-    timeouts = {"heartbeat_timeout": 30, "link_timeout": 30}  # No other removal may occur.
+    timeout_names = ("heartbeat_timeout", "link_timeout", "progress_timeout")
+    service = {  # No other removal may occur, however slow a process is.
+        "service_options": dict.fromkeys(timeout_names, TIMEOUT_SECONDS),
+        "service_command": [sys.executable, "-c", SERVICE_WITHOUT_LATE_REMOVALS, "serve"],
+    }
     with create_cluster(
-        tmp_path, 3, 1, timeouts, has_faults=True, diverged_step=4, **options
+        tmp_path, 3, 1, service, has_faults=True, diverges=True, **options
     ) as cluster:
         cluster.start_all()
         wait_for_success(cluster, cluster.get_members(0, 1, 2))
     steps = read_steps(tmp_path, 1)
-    assert [record["group"] for record in steps[3] if not record["is_announced"]] == [2]
+    contributors = steps[int((tmp_path / "diverged-step.txt").read_text()) - 1]
+    assert [record["group"] for record in contributors if not record["is_announced"]] == [2]
     if keeps_step:
         steps = [[record | {"is_announced": True} for record in records] for records in steps]
     expected, actual = (
