@@ -68,8 +68,15 @@ class FaultyJob:
         return self._random.choice(sorted(self.launchers))
 
     def _choose_member(self):
+        """If the previous fault has ended the drawn group's process, another group's is used."""
         group, rank = self._random.choice(GROUPS), self._random.randrange(GROUP_SIZE)
-        return self._workspace.wait_for_event("saved", group=group, rank=rank).pid
+
+        def find_running_pid():
+            groups = GROUPS[group:] + GROUPS[:group]
+            events = (self._workspace.wait_for_event("saved", group=g, rank=rank) for g in groups)
+            return next((event.pid for event in events if is_alive(event.pid)), None)
+
+        return wait_for_result(find_running_pid, f"a running process of rank {rank}")
 
     def _pause_processes(self, pids):
         signal_processes(pids, signal.SIGSTOP)

@@ -41,7 +41,9 @@ def test_gradient_of_an_overwritten_tensor_is_not_kept(start_job, trainer):
     job.set_flag("overwrite", members[1])
     step_index = job.wait_for_event("overwritten").index
     assert "2" not in job.wait_for_event("saved", group=0, index=step_index).batch_indexes
-    job.wait_for_groups(job.all_groups)
+    status = job.wait_for_groups(job.all_groups)
+    assert "corrupt state on rank 1" in status.group_details[2].detail
+    assert status.counters["checksum_mismatches"] == 1
     job.wait_for_more_steps()
     job.check_saved_steps()
 

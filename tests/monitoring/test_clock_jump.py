@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
+from jobs.known_issues import check_promise, mark_known_issue
 from scenarios.test_known_omissions import get_status, start_scenario
 
 from epochfence.quorum.incidents import recorder as recorder_module
@@ -19,8 +20,20 @@ def record_job(runner, recorder, seconds):
         asyncio.run(recorder._write_changes(executor))
 
 
-@pytest.mark.parametrize("jump_seconds", [0, 3600, -3600])
-def test_goodput_ignores_a_clock_jump_before_a_restart(tmp_path, monkeypatch, jump_seconds):
+@pytest.mark.parametrize(
+    ("jump_seconds", "recorded_seconds"),
+    [
+        (0, 0),
+        (0, 10),
+        (3600, 10),
+        (-3600, 10),
+        pytest.param(3600, 0, marks=mark_known_issue("the service stores no time after the jump")),
+    ],
+)
+def test_goodput_ignores_a_clock_jump_before_a_restart(
+    tmp_path, monkeypatch, jump_seconds, recorded_seconds
+):
+    """The service runs for `recorded_seconds` between the jump and its restart."""
     runner, offset_seconds = start_scenario(), 1e6
     clock = SimpleNamespace(
         monotonic=lambda: runner.world.now, time=lambda: runner.world.now + offset_seconds
@@ -30,11 +43,13 @@ def test_goodput_ignores_a_clock_jump_before_a_restart(tmp_path, monkeypatch, ju
     def create_recorder():
         return IncidentRecorder(tmp_path, lambda: runner.job.services[0].machine.state)
 
-    record_job(runner, recorder := create_recorder(), 10)
+    record_job(runner, recorder := create_recorder(), 20 - recorded_seconds)
     offset_seconds += jump_seconds
-    record_job(runner, recorder, 10)
+    if recorded_seconds:
+        record_job(runner, recorder, recorded_seconds)
     runner.run_script("kill A\nsleep 3\nstart A")
     (recorder := create_recorder())._observe_state()
     record_job(runner, recorder, 10)
     summary = recorder.extend_status(get_status(runner)).incidents
-    assert 0.8 < summary.goodput < 0.95
+    assert summary.goodput < 0.95
+    check_promise(summary.goodput > 0.8, summary.goodput)
