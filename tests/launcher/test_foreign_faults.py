@@ -179,9 +179,11 @@ def test_cordon_waits_for_a_step_that_outlasts_the_drain_timeout(workspace):
     before = wait_for_steps(pool.quorum, 0, 1, 2).counters
     workspace.set_flag("pause-1")
     workspace.wait_for_event("paused", group=1)
-    workspace.start_command("cordon", pool.get_id(name), "--force", f"--quorum={pool.quorum}")
+    options = ("--force", f"--quorum={pool.quorum}")
+    cordon = workspace.start_command("cordon", pool.get_id(name), *options)
     pool.launchers[name].wait_for_matches("extending the drain")
     remove_flag(workspace, "pause-1")
+    assert cordon.wait_for_exit() == 0
     pool.wait_for_state(spare, "training")
     after = wait_for_steps(pool.quorum, 0, 1, 2).counters
     assert after["aborted_attempts"] == before["aborted_attempts"]
