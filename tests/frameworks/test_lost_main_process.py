@@ -16,6 +16,10 @@ def read_main_process(script):
     training = Training(script, step_count=2)
     accelerator = training.accelerator
     assert accelerator.is_main_process
+    hook_results = []
+    accelerator.register_save_state_pre_hook(
+        lambda *_: hook_results.append(accelerator.is_main_process)
+    )
     for epoch in training.iter_epochs(2):
         training.run_epoch()
         with accelerator.main_process_first():
@@ -23,6 +27,7 @@ def read_main_process(script):
         if epoch == 0:
             with pytest.raises(ConfigurationError, match="best_effort_main_process=True"):
                 print(accelerator.is_main_process)
+    assert all(hook_results)  # The writing group runs that hook, which needs no declaration.
     return accelerator.is_main_process
 
 
