@@ -182,3 +182,72 @@ No scenario file, checker rule or simulator excuse has changed. Nobody has revie
 If no checkpoint of that stage was complete yet, `min` raised a `ValueError`, which fails the test. No run showed that. Reviewer's edit: it waits for that checkpoint.
 Its `rollback` command returns only after the restart, as a run with blocked restarts confirmed, so its last read has no race.
 The new tests of launchers and of `ProgramRaised` ran three times on two contended cores, and `test_noisy_start.py` also passed with nine delays of one group from 0.1 to 6 s. The new tests of frameworks and of `tests/torch_adapter` were only read.
+
+## Verdicts on the restored fault tests, and on the changes after 5944898f
+
+A model reviewer, who wrote neither the product nor these tests, read every modification, deletion and rename in `tests`, `scenarios` and
+`src/epochfence/testing` from 5944898f to **LAST_COMMIT**. No scenario file has changed. Nobody has reviewed the reviewer's own edits, which are marked.
+A verdict comes from reading unless it names a run. The mutations in [the author's record](restored-fault-tests.md) were not repeated.
+The original text was opened for A1, A2, A6, A7, A12 and A22. The other rows were compared with the audit's description and the diff.
+
+### The audit's rows
+
+"Restored" can mean an expected failure, whose bug is then still open.
+
+| Row | Verdict | Reason |
+|---|---|---|
+| A1 | Restored, as expected failures | Both ran, and fail only for a stall that names the force after all groups have reported. The long scenario ends at its first power loss. |
+| A2 | Restored, but **still weaker** outside the audit's list | The expected failures ran, and check the stall's reason first. d54cc93f also put a force into `durability/test_disks.py`, `durability/test_exports.py`, `member/test_standbys.py`, `scenarios/test_copied_disks.py` and `scenarios/test_runs.py`. Those have no unforced version. |
+| A3 | Restored as the audit asked, and **still weaker** than 0.5.0 | The forces are counted, but one expected failure covers all of them. A change that adds stalls under the remaining excuses fails no test. |
+| A4 | **Still weaker** in part | `distrusts_member` is gone, and `_is_start_recorded` remains. `test_healthy_minimum_resumes_without_an_operator` accepts any missing commit, but a passing test requires each case's reason. |
+| A5 | Restored as expected failures, except one case | They check the stall's reason. The scripted case of `test_commit_messages.py` is **still missing**. |
+| A6 | Restored | It has the original range and 300 s. Mutation: without a range's extra capacity, it fails with 8 of 300 batches. |
+| A7 | Restored | Both kinds of corruption run for all three tests. The overwritten tensors had lost the original's checks of the group's detail and of `checksum_mismatches == 1`. Reviewer's edit: both are back. |
+| A8 | Restored for the quick seeds | Other seeds still get the allowance, and the summary counts it. |
+| A9 | **Still weaker** | The default runs only as an expected failure, and the variable remains until that bug is fixed. |
+| A10 | **Still weaker** | The promise is back, and the test is an expected failure. |
+| A11 | Restored, as an expected failure | The three runners still declare the option by default. |
+| A12 | Restored | P6 has exactly the words of 9abe402, and the drained launcher's expected failure is a normal test. |
+| A13 | Restored, as expected failures | Three statements have a control each. |
+| A14 | Restored | A mutation that always declares the option fails a test. One that refuses the read inside a hook of `save_state` passed the tests that were tried, since that hook's test declares the option. Reviewer's edit: the undeclared test has such a hook, and fails for that mutation. |
+| A15 | Restored, as an expected failure | It was racy; see below. |
+| A16 | Stricter than before | It has 8 steps instead of the audit's 16. New shares arise only after a saved step that 8 divides, so no timing can cause a false violation. |
+| A17, A18, A20, A21 | Restored | A17's order is separate code for the same algorithm. |
+| A19 | Restored as the audit asked | Forced starts are counted, and no test bounds their number. |
+| A22 | Restored | The member runs the warm-up check. Mutation: if failed epochs are not counted, it fails. |
+| A23 | **Still weaker** | Seed 295 is still outside the quick seeds, now with two more expected failures. |
+| A24 | Restored, with four expected failures | They ran, and require the last step on at least two groups first. |
+| A25 | Restored, with one gap | `wait_for_groups` requires a step within 60 s, but the wait for a stuck machine's spare requires none. `test_deadlines.py` has that stall as an expected failure. Seed 112 fails in 0.6.0 and passes now, with 8 faults in both. Mutation: seed 211 fails with `NEW_TERM_SECONDS = 0`. |
+| A26 | Stricter than before | It matches a recorded kill by group and time, not by process. The benchmark was not run. |
+
+### Weaker
+
+| File | What was lost | Now |
+|---|---|---|
+| `monitoring/test_known_clock_jump.py` became `test_clock_jump.py` | The new test runs for 10 s after the jump. The old one was run and **still fails**, although its known issue was deleted: a jump with no stored time after it counts as an outage. | Reviewer's edit: that case is an expected failure and a known issue again. |
+| `launcher/test_bad_programs.py`, `member/test_state_writes.py` | One group's single write through an alias was refused, and is now undone with a warning. | This is the deliberate cost of healing a burst of flipped bits, and a documented limit. New tests require the warning, and the refusal for the only group, for two groups and for a second change. |
+| `launcher/test_foreign_faults.py`, in 495d3e4e | For load, the cordon beside a long step became a forced one at the job's minimum, and lost the check of its exit code. | Reviewer's edit: that check is back. An unforced cordon beside a long step is **no longer tested**. |
+| `launcher/test_random_faults.py`, which is new | A member's fault did nothing if the previous fault had ended the drawn process. | Reviewer's edit: it then takes another group's process, with the same draws. Its checks of values, batches and exits are strict. It has no fault log, so the checker judges no removal. |
+
+### Equal or stricter
+
+| Files | Verdict | Reason |
+|---|---|---|
+| The checker's `batches.py`, `epochs.py`, `evidence.py`, `leader_log.py`, `messages.py`; `reference_report.py` | Stricter | See A16, A17 and A26. |
+| The simulator's `operator.py`, `supervision.py`, `initial_state.py`, `job.py`, `runner.py`, `service.py`, `disk_losses.py`, `store.py`, `pool/runner.py`, `pool/job.py` | Stricter | They remove an excuse, and add counters, faults and an invariant. |
+| The simulator's `member.py` and `pool/launcher.py`; `test_incomplete_voters.py` | Equal | They follow the product. That test passes through the simulated launcher's copy of the fix, and `test_foreign_faults.py` tests the real launcher. |
+| `pool/test_known_positions.py`, `test_lightning_repeated_hooks.py`, and the two programs that left `test_known_framework_programs.py` | Equal or stricter | The old triggers were run on the new code, and pass. |
+| `launcher/test_flipped_bits.py`, `member/test_multi_bit_corruption.py` | Stricter | They require a heal, and keep the exit for a second burst. The flipped group is now group 0, which is always a member. |
+| Expected failures that became tests: `test_known_outage_stalls.py`, `test_subscriptions.py`, `test_task_cancellation.py`, `test_required_stalls.py`, `test_known_pool_recoveries.py`, `test_pool_seeds.py`, `test_known_programs.py`, `test_attribute_trials.py`, `test_stream_partitions.py`, `test_lightning_data.py`, `test_incomplete_updates.py`, `test_known_recoveries.py`, `test_known_stalls.py`, `test_last_checkpoints.py`, `test_slow_admission.py` | Stricter | They keep their triggers. The remaining cases are new expected failures. |
+| `test_partitions.py`, `test_restore_points.py`, `test_accelerate_scripts.py` | Stricter | Their markers accepted any exception. |
+| `test_outdated_service_logs.py`, `test_frames.py`, `test_rollback_restarts.py`, `test_assignments.py`, `test_absences.py`, the other two edits of `test_foreign_faults.py` | Equal | They follow a new text, a fixture or an import, or remove a race. |
+| All other modified files | Stricter | They belong to a row above, or only add cases. |
+
+### Races
+
+`test_removed_contributor_keeps_the_inner_step_of_its_saved_batches` failed when the reviewer delayed group 2 by 5 s in step 4, since the group was removed as late.
+Reviewer's edit: the test's service removes no late group, and the wrong result waits for an epoch of all groups. It passes with that delay, and with 5 s before a start or a first computation. Its comparison is unchanged.
+
+A selection of 173 new and changed tests of 3d6e620a, with threads or processes, ran twice with eight workers on three cores without a failure. That is too few runs to exclude a rare race.
+It covered the launcher's faults, flipped bits, state writes, noisy resumes, frames, the defective product and the unforced power losses. Most new tests of frameworks, torchtitan and `tests/torch_adapter` were only read, and the new simulated scenarios were not reviewed.
+Tests with the default timeouts still assume that no process stops for 1 s, as most older ones do.
