@@ -186,7 +186,7 @@ The new tests of launchers and of `ProgramRaised` ran three times on two contend
 ## Verdicts on the restored fault tests, and on the changes after 5944898f
 
 A model reviewer, who wrote neither the product nor these tests, read every modification, deletion and rename in `tests`, `scenarios` and
-`src/epochfence/testing` from 5944898f to **LAST_COMMIT**. No scenario file has changed. Nobody has reviewed the reviewer's own edits, which are marked.
+`src/epochfence/testing` from 5944898f to **71a8d386**. No scenario file has changed. Nobody has reviewed the reviewer's own edits, which are marked.
 A verdict comes from reading unless it names a run. The mutations in [the author's record](restored-fault-tests.md) were not repeated.
 The original text was opened for A1, A2, A6, A7, A12 and A22. The other rows were compared with the audit's description and the diff.
 
