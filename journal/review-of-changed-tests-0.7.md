@@ -251,3 +251,4 @@ Reviewer's edit: the test's service removes no late group, and the wrong result 
 A selection of 173 new and changed tests of 3d6e620a, with threads or processes, ran twice with eight workers on three cores without a failure. That is too few runs to exclude a rare race.
 It covered the launcher's faults, flipped bits, state writes, noisy resumes, frames, the defective product and the unforced power losses. Most new tests of frameworks, torchtitan and `tests/torch_adapter` were only read, and the new simulated scenarios were not reviewed.
 Tests with the default timeouts still assume that no process stops for 1 s, as most older ones do.
+The reviewer's edits of DiLoCo's test and of the overwritten tensors then passed 12 runs, four at a time on three cores.
