@@ -1,4 +1,4 @@
-/* Sums the operands of an all-reduce in one pass, with one release of the GIL. */
+/* Sums an all-reduce's operands or a norm's squares in one pass, with one release of the GIL. */
 
 #include "native.h"
 #include "xxh3.h"
@@ -127,7 +127,55 @@ static PyObject *sum_operands(PyObject *module, PyObject *arguments) {
     return result;
 }
 
-static PyMethodDef METHODS[] = {{"sum_operands", sum_operands, METH_VARARGS, NULL}, {NULL}};
+/* The order is that of NumPy's einsum on x86-64, which release 0.6.0 used: vectors of 16 bytes,
+ * in blocks of four that are added from last to first. */
+#define DEFINE_SUM_SQUARES(name, type)                                                  \
+    static type name(const type *values, Py_ssize_t length) {                           \
+        typedef type Vector __attribute__((vector_size(16)));                           \
+        enum { LANE_COUNT = 16 / sizeof(type) };                                        \
+        Vector total = {0}, block[4];                                                   \
+        Py_ssize_t start = 0;                                                           \
+        for (; start + 4 * LANE_COUNT <= length; start += 4 * LANE_COUNT)               \
+            for (int k = 3; k >= 0; k--) {                                              \
+                memcpy(&block[k], values + start + k * LANE_COUNT, sizeof(Vector));     \
+                total += block[k] * block[k];                                           \
+            }                                                                           \
+        type lanes[4] = {0};                                                            \
+        memcpy(lanes, &total, sizeof total);                                            \
+        for (; start < length; start++)                                                 \
+            lanes[start % LANE_COUNT] += values[start] * values[start];                 \
+        return (lanes[0] + lanes[1]) + (lanes[2] + lanes[3]);                           \
+    }
+
+DEFINE_SUM_SQUARES(sum_float32_squares, float)
+DEFINE_SUM_SQUARES(sum_float64_squares, double)
+
+static PyObject *sum_row_squares(PyObject *module, PyObject *arguments) {
+    Py_buffer rows, output;
+    int is_float64;
+    if (!PyArg_ParseTuple(arguments, "y*w*p", &rows, &output, &is_float64)) return NULL;
+    Py_ssize_t row_count = output.len / (is_float64 ? 8 : 4);
+    Py_ssize_t length = row_count ? rows.len / output.len : 0;
+    bool is_valid = length * output.len == rows.len;
+    PyThreadState *thread = release_gil(rows.len);
+    for (Py_ssize_t i = 0; is_valid && i < row_count; i++) {
+        if (is_float64)
+            ((double *)output.buf)[i] = sum_float64_squares((double *)rows.buf + i * length, length);
+        else
+            ((float *)output.buf)[i] = sum_float32_squares((float *)rows.buf + i * length, length);
+    }
+    restore_gil(thread);
+    PyBuffer_Release(&rows);
+    PyBuffer_Release(&output);
+    if (!is_valid) return PyErr_Format(PyExc_ValueError, "rows has no %zd equal rows", row_count);
+    Py_RETURN_NONE;
+}
+
+static PyMethodDef METHODS[] = {
+    {"sum_operands", sum_operands, METH_VARARGS, NULL},
+    {"sum_row_squares", sum_row_squares, METH_VARARGS, NULL},
+    {NULL},
+};
 static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, "_sums", NULL, 0, METHODS};
 
 PyMODINIT_FUNC PyInit__sums(void) { return PyModuleDef_Init(&MODULE); }

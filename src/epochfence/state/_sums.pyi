@@ -10,3 +10,6 @@ def sum_operands(
     /,
 ) -> list[int]:
     """With `is_hashed`, return the XXH3-64 of each operand and then of `output`."""
+
+def sum_row_squares(rows: Array, output: Array, is_float64: bool, /) -> None:
+    """Set each element of `output` to the sum of its row's squares, in float32 or float64."""

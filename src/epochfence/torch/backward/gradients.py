@@ -11,6 +11,7 @@ import torch
 from torch import Tensor
 
 from epochfence.errors import ConfigurationError
+from epochfence.state import _sums
 from epochfence.state.gradients import Gradients
 from epochfence.state.memory import Array, compute_checksum, map_parallel
 from epochfence.torch.backward.sparse import ROWS_PREFIX, SparseParameter
@@ -37,6 +38,7 @@ MAX_PACKED_ELEMENT_COUNT = 1 << 14
 """Up to this size, an extra copy into a shared array is cheaper than an array of its own."""
 ALIGNMENT_ELEMENT_COUNT = 16
 NORM_ROW_ELEMENT_COUNT = 1 << 10
+NORM_TAIL_ELEMENT_COUNT = 1 << 13
 NORM_TASK_ELEMENT_COUNT = 1 << 21
 
 
@@ -178,16 +180,25 @@ def _get_local_gradient(parameter: Tensor) -> Tensor | None:
     return gradient.to_dense()
 
 
+def _sum_row_squares(rows: Array) -> float:
+    sums = np.empty(len(rows), rows.dtype)
+    _sums.sum_row_squares(np.ascontiguousarray(rows), sums, rows.dtype == np.float64)
+    return float(sums.sum(dtype=np.float64))
+
+
 def _sum_squares(values: Array) -> float:
-    # The result is part of the update. Unlike BLAS and torch, einsum does not depend on the thread
-    # count or on the CPU's extensions. Short rows bound the error of its float32 sums.
+    # The result is part of the update. BLAS and torch depend on the thread count, and einsum fuses
+    # its multiplications on Arm. Short rows bound the error of the float32 sums.
     values = values.astype(np.promote_types(values.dtype, np.float32), copy=False)
     split_index = len(values) - len(values) % NORM_ROW_ELEMENT_COUNT
     rows, tail = values[:split_index].reshape(-1, NORM_ROW_ELEMENT_COUNT), values[split_index:]
-    total = np.einsum("ij,ij->i", rows, rows).sum(dtype=np.float64)
+    total, tail_total = _sum_row_squares(rows), 0.0
     if total == math.inf:
         total, tail = 0.0, values
-    return float(total + np.einsum("i,i->", tail, tail, dtype=np.float64))
+    for start in range(0, len(tail), NORM_TAIL_ELEMENT_COUNT):
+        part = tail[None, start : start + NORM_TAIL_ELEMENT_COUNT]
+        tail_total += _sum_row_squares(part.astype(np.float64))
+    return total + tail_total
 
 
 class GradientBuckets:
