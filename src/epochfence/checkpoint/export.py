@@ -156,7 +156,7 @@ def _create_atomically(output: Path) -> Iterator[Path]:
     temporary.mkdir(0o700)
     try:
         with ExitStack() as stack:
-            stack.callback(DirectoryLock(temporary).release)
+            stack.callback(DirectoryLock(temporary, has_unique_name=True).release)
             yield temporary
             files.sync_directory(temporary)
             (temporary / LOCK_FILE_NAME).unlink()

@@ -1,5 +1,6 @@
 """The lock on a directory, which also excludes other clients of a network file system."""
 
+import errno
 import fcntl
 import os
 import time
@@ -11,10 +12,30 @@ from epochfence.errors import StorageError
 LOCK_FILE_NAME = "lock"
 LOCK_TIMEOUT_SECONDS = 3.0
 LOCK_RETRY_SECONDS = 0.02
+MOUNT_TABLE_PATH = Path("/proc/self/mountinfo")
+LOCAL_LOCK_OPTIONS = frozenset({"local_lock=all", "local_lock=flock"})
+"""An NFS client with one of these sends no flock to its server. `nolock` implies the first."""
 
 
 class DirectoryLockedError(StorageError):
     """Another process holds the lock."""
+
+
+def _require_server_locks(directory: Path) -> None:
+    try:
+        device, mounts = directory.stat().st_dev, MOUNT_TABLE_PATH.read_bytes().splitlines()
+    except OSError:
+        return  # A sandbox may hide the table, and the lock reports a missing directory.
+    for mount in mounts:
+        fields = os.fsdecode(mount).split(" ")
+        options = LOCAL_LOCK_OPTIONS.intersection(fields[-1].split(","))
+        if options and fields[2] == f"{os.major(device)}:{os.minor(device)}":
+            raise OSError(
+                errno.ENOLCK,
+                f"the NFS mount {fields[4]} has {min(options)}, so another machine could use "
+                "this directory at the same time; mount it without nolock and local_lock, or "
+                "use a local disk",
+            )
 
 
 class DirectoryLock:
@@ -31,8 +52,14 @@ class DirectoryLock:
         is_shared: bool = False,
         is_blocking: bool = True,
         previous: "DirectoryLock | None" = None,
+        has_unique_name: bool = False,
     ) -> None:
-        """`previous` is a lock of this process that the new one replaces."""
+        """`previous` is a lock of this process that the new one replaces.
+
+        With `has_unique_name`, no other machine writes to `directory`, so a local lock suffices.
+        """
+        if not (is_shared or has_unique_name):
+            _require_server_locks(directory)
         self._descriptors: dict[Path, int] = {}
         self._operation = (fcntl.LOCK_SH if is_shared else fcntl.LOCK_EX) | fcntl.LOCK_NB
         timeout = LOCK_TIMEOUT_SECONDS if is_blocking else 0.0
