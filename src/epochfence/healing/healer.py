@@ -100,6 +100,11 @@ class Healer:
             session.stop_heal()
             self._server.limit_uploads(MEMBER_UPLOAD_COUNT)
 
+    def wait_for_replay(self) -> None:
+        """After `stop_heal`, block until a closure that was already running has finished."""
+        with self._learner.state_lock:
+            pass
+
     def get_progress(self) -> HealProgress | None:
         """Return the progress of the heal, or of the fetch of an adopted update."""
         if session := self._session:

@@ -416,6 +416,8 @@ class RankExecutor:
         self._copier.enter_epoch(command)
         self.identity.enter_epoch(command)
         step, checksum = command.value.step, command.value.checksums[self._rank]
+        # If a state recurs, an earlier report can admit a rank that is in its next replay.
+        self.threads.read_state(self._healer.wait_for_replay)
         self.threads.read_state(partial(self._states.save_healed_state, step, checksum))
         self._has_reserved_pin_memory = False
 
