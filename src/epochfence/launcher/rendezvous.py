@@ -22,6 +22,7 @@ from epochfence.errors import RefusedError
 from epochfence.launcher.locator import ServiceLocator
 from epochfence.protocol.records import Address, Message
 from epochfence.protocol.service_messages import Refusal
+from epochfence.system.machine_id import read_machine_id
 from epochfence.transport.connection import Connection
 from epochfence.transport.credentials import Token
 from epochfence.transport.handshake import Channel
@@ -56,6 +57,9 @@ class LauncherState(Message, frozen=True):
     """In a large job, launcher 0 has reserved this port on `master` for rank 0."""
     is_restart_planned: bool = False
     """It has left its last round because of a rollback, which is no failure."""
+    host_name: str = ""
+    kernel_id: str = ""
+    """It changes when the host reboots."""
 
 
 class StartRound(Message, frozen=True):
@@ -97,6 +101,10 @@ def _is_replacement(arrival: _Peer, previous: _Peer, peers: dict[int, _Peer]) ->
     if has_current_round and arrival.state.round_id is not None:
         return False
     return arrival.started_at > previous.started_at
+
+
+def _has_rebooted(previous: LauncherState, current: LauncherState) -> bool:
+    return previous.host_name == current.host_name and previous.kernel_id != current.kernel_id
 
 
 def _create_notice(round_id: int, other: LauncherState) -> EndRound | FinishRound | None:
@@ -227,7 +235,7 @@ class RendezvousServer:
             if previous.state.launcher_id != state.launcher_id:
                 replaced = previous if _is_replacement(arrival, previous, peers) else arrival
                 reason = f"another process replaced {name}"
-                if state.is_pooled:
+                if state.is_pooled or _has_rebooted(replaced.state, state):
                     replaced.connection.send_message(Refusal(reason))
                 else:
                     self._send_refusal(replaced.connection, reason)
@@ -239,7 +247,8 @@ class RendezvousServer:
 
 class RendezvousClient:
     def __init__(self, group: int, index: int, count: int, *, is_pooled: bool = False) -> None:
-        self._state = LauncherState(group, index, count, secrets.randbits(62), is_pooled=is_pooled)
+        state = LauncherState(group, index, count, secrets.randbits(62), is_pooled=is_pooled)
+        self._state = replace(state, host_name=socket.gethostname(), kernel_id=read_machine_id()[0])
         self._connection: Connection[ServerMessage] | None = None
         self._starts: asyncio.Queue[StartRound] = asyncio.Queue()
         self._refusal: Refusal | None = None
