@@ -6,7 +6,7 @@ import torch
 from frameworks.script_job import ScriptJob, each_callback_mode
 from frameworks.test_lightning_scripts import Module
 from jobs.known_issues import check_promise, mark_known_issue
-from torch.utils.data import DataLoader, Dataset
+from torch.utils.data import DataLoader, Dataset, Subset
 
 from epochfence import ConfigurationError
 from epochfence.lightning import EpochfenceStrategy
@@ -31,7 +31,8 @@ class CurriculumData(lightning.LightningDataModule):
         self.dataset = LevelDataset(self.curriculum, self.offset)
 
     def train_dataloader(self):
-        return DataLoader(self.dataset, 4)
+        is_indirect = self.load_mode == "assign_behind_subset"
+        return DataLoader(Subset(self.dataset, range(16)) if is_indirect else self.dataset, 4)
 
     def increase_level(self):
         self.curriculum["level"] += 1
@@ -43,7 +44,7 @@ class CurriculumData(lightning.LightningDataModule):
     def load_state_dict(self, state):
         self.load_count += 1
         self.offset, self.batch_count = state["offset"], state["batch_count"]
-        if self.load_mode == "assign":
+        if self.load_mode in ("assign", "assign_behind_subset"):
             self.curriculum = state["curriculum"]
         else:
             self.curriculum.update(state["curriculum"])
@@ -118,3 +119,14 @@ def test_resume_restores_a_value_that_the_dataset_has_copied(tmp_path):
     job.run_groups(load_mode="omit_dataset", max_steps=6)
     ((weight, _),) = job.run_groups(load_mode="omit_dataset")
     check_promise(weight == EXPECTED_WEIGHT, weight)
+
+
+@mark_known_issue("only the attributes of the loader's own dataset are compared")
+def test_resume_that_detaches_the_dataset_of_a_subset_is_refused_or_correct(tmp_path):
+    job = ScriptJob(tmp_path, train_curriculum)
+    job.run_groups(load_mode="assign_behind_subset", max_steps=6)
+    (result,) = job.run_groups(load_mode="assign_behind_subset")
+    if isinstance(result, str):
+        assert "replaces the attribute 'curriculum'" in result
+    else:
+        check_promise(result[0] == EXPECTED_WEIGHT, result)

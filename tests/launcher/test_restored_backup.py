@@ -1,15 +1,18 @@
 """A job that repeats its steps after its data directory is restored."""
 
+import asyncio
 import shutil
 import sys
-from contextlib import closing
+from contextlib import closing, suppress
 from types import SimpleNamespace
 
+from jobs.known_issues import check_promise, parametrize_trigger
 from launcher.commands import create_program_command
 from msgspec.structs import replace
 
 from epochfence.checkpoint import abandoned
 from epochfence.checkpoint.file import read_export, write_rank_file
+from epochfence.launcher.exports import rename_abandoned_exports
 from epochfence.state.shard import Shard
 
 SCRIPT = """
@@ -72,3 +75,25 @@ def test_exports_from_before_a_rollback_keep_their_names(tmp_path, monkeypatch):
     monkeypatch.setattr(abandoned, "find_any_rank_info", exports.get)
     abandoned.rename_later_exports(exports, "job-r900", "job-r4", 50)
     assert [path.name for path in exports if path.exists()] == ["job", "job-r4"]
+
+
+@parametrize_trigger("saved_steps", [49, 50], [50], "the launcher must see the saved step advance")
+def test_short_run_of_a_restored_job_renames_a_later_export(tmp_path, monkeypatch, saved_steps):
+    """`saved_steps` has the step of each status that the launcher gets before its job ends."""
+    (export := tmp_path / "final-step-100").mkdir()
+    info = SimpleNamespace(job_id="job", step=100)
+    statuses = [
+        SimpleNamespace(job_id="job", parent_job_id=None, saved_step=s) for s in saved_steps
+    ]
+    watcher = SimpleNamespace(status=statuses.pop(0))
+
+    async def receive_status(_):
+        if not statuses:
+            raise asyncio.CancelledError
+        watcher.status = statuses.pop(0)
+
+    monkeypatch.setattr(abandoned, "find_any_rank_info", lambda _: info)
+    monkeypatch.setattr(asyncio, "sleep", receive_status)
+    with suppress(asyncio.CancelledError):
+        asyncio.run(rename_abandoned_exports(watcher, tmp_path))
+    check_promise(not export.exists())

@@ -2,7 +2,8 @@
 
 from contextlib import suppress
 
-from jobs.known_issues import check_promise, mark_known_issue
+from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
+from scenarios.scripted_job import recover_job
 from scenarios.test_known_omissions import get_status, start_scenario
 
 from epochfence import ConfigurationError
@@ -69,6 +70,19 @@ def test_goodput_after_a_rollback_allows_for_a_changed_step_time():
     scenario.observe_script("", 5)
     summary = scenario.observe_script("roll-back A 0", 5)
     check_promise(summary.goodput < 0.3, summary.goodput)
+
+
+@parametrize_trigger("late_groups", {1, 2, 3}, {0, 1, 2, 3}, "no heartbeat shows the all-reduce")
+def test_heartbeats_that_an_all_reduce_delays_are_no_stall(late_groups):
+    job = recover_job()
+    for group in range(4):
+        job.heartbeat_fields[group]["is_receiving"] = True
+    job.run_for(0.5)
+    job.responsive -= late_groups
+    job.run_for(4)
+    status = job.get_status()
+    assert status.stall_kind in (None, "below_minimum")
+    check_promise(status.stall_kind is None, status.stall_reason)
 
 
 def test_hang_is_charged_to_its_rank():

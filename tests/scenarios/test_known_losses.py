@@ -1,6 +1,7 @@
 """Limits at which a recovery loses saved steps, since no report or log shows them."""
 
 from jobs.known_issues import check_promise, parametrize_trigger
+from msgspec.structs import replace
 from scenarios.runner import ScenarioRunner
 from scenarios.scripted_job import (
     ScriptedJob,
@@ -8,8 +9,12 @@ from scenarios.scripted_job import (
     create_value,
     recover_job,
 )
+from scenarios.test_store_identity import StoredJob
+from scenarios.test_witness import start_job
 
+from epochfence.protocol.records import Term
 from epochfence.testing.simulator.invariants import InvariantError
+from epochfence.testing.simulator.store import STORE_URL
 
 
 def save_steps_without_groups(group_count, min_replicas, removed_groups):
@@ -84,3 +89,58 @@ def test_old_copies_of_all_disks_of_an_epoch_lose_no_step(old_groups):
     except InvariantError as error:
         check_promise("epoch 2 is reused" not in str(error), error)
         raise
+
+
+each_upload_age = parametrize_trigger(
+    "is_uploaded", True, False, "the store has neither ordinary epochs nor steps after its upload"
+)
+
+
+def save_later_steps(runner, groups, is_uploaded):
+    """Save steps beyond the copies. With `is_uploaded`, one of them reaches the store."""
+    step = runner.job.invariants.saved_step
+    runner.run_script(f"save-steps A {groups} {60 if is_uploaded else 5}")
+    assert (runner.job.store.index.uploads[-1].step > step) == is_uploaded
+
+
+@each_upload_age
+def test_store_shows_that_a_machine_snapshot_is_old(is_uploaded):
+    runner, store = start_job(options="upload_interval=5")
+    epoch, commit = runner.job.invariants.last_epoch, runner.job.disks[1][0].progress.commit
+    runner.run_script("kill 2")
+    save_later_steps(runner, "0,1", is_uploaded)
+    job = StoredJob(3, 2, checkpoint_url=STORE_URL)
+    term = Term(1, 1)  # The scripted groups vote only once, so the service's term must be higher.
+    uploads = [replace(each, epoch=replace(each.epoch, term=term)) for each in store.index.uploads]
+    job.index = replace(store.index, term=term, uploads=tuple(uploads))
+    epoch = replace(epoch, term=term)
+    for group in (1, 2):
+        report = create_report(epoch, commit, has_current_disk=True)
+        job.connect_group(group, replace(report, layouts=epoch.job.layouts))
+    check_recovery_waits(job)
+
+
+@each_upload_age
+def test_store_shows_that_machines_were_replaced_from_copies(is_uploaded):
+    """While the store answers, this replacement is written to the witness."""
+    runner, store = start_job(options="has_launchers=true upload_interval=5")
+    store.is_down = True
+    for group in "12":
+        runner.run_script(f"copy-disk {group}\nreplace-machine {group}")
+        runner._replace_disk(group, runner._backups[group])
+    runner.run_script("start 1,2\nsave-steps A 0,1,2")
+    store.is_down = False
+    save_later_steps(runner, "0,1,2", is_uploaded)
+    runner.run_script("power-off A,0\nrestore-machine 1\nrestore-machine 2")
+    runner.run_script("abandon-history\nstart B,1,2")
+    check_no_step_is_saved(runner, 1)
+
+
+@each_upload_age
+def test_store_shows_that_the_log_and_most_disks_are_old(is_uploaded):
+    runner, _ = start_job(5, 3, "upload_interval=5")
+    runner.run_script("\n".join(f"copy-disk {node}" for node in "A1234"))
+    save_later_steps(runner, "0,1,2,3,4", is_uploaded)
+    runner.run_script("\n".join(f"restore-disk {node}" for node in "A1234"))
+    runner.run_script("power-off 0\nabandon-history\nstart A,1,2,3,4")
+    check_no_step_is_saved(runner, 0)

@@ -7,6 +7,7 @@ from functools import partial
 
 import pytest
 import torch
+from jobs.known_issues import check_promise, parametrize_trigger
 from torch import nn
 from torch.optim import SGD, AdamW
 from torch_adapter.diloco_combination_worker import MasterWeightSGD
@@ -311,6 +312,21 @@ def test_changes_after_a_break_from_a_held_iterator_apply(name, is_released):
         program.run_loop(8)
     change_program(expected := Program(create_inner).run_plain_loop(range(4)))
     program.assert_equal(expected.run_plain_loop(range(4, 8)))
+
+
+@parametrize_trigger("is_held", False, True, "the iterator's late release restores the inner state")
+def test_inner_state_that_is_cleared_after_a_break_stays_empty(is_held):
+    program = Program()
+    with program.create_diloco() as diloco:
+        for step in (steps := diloco.iter_steps(8)):
+            program.run_step(step.batch_index)
+            if step.index == 5:
+                break
+        held_iterators = [steps] * is_held
+        del steps
+        program.inner.state.clear()
+        held_iterators.clear()
+        check_promise(not program.inner.state)
 
 
 def test_resume_keeps_the_new_rate_and_the_references_to_param_groups():

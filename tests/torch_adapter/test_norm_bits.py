@@ -36,7 +36,9 @@ def test_norm_has_the_bits_of_the_previous_release(length, dtype, scale):
     assert _sum_squares(values) == sum_squares_with_einsum(values)
 
 
-@pytest.mark.parametrize(("dtype", "expected"), [("f4", "0x1.046fa9fb8744ap+15"), ("f8", "0x1.046fa9de44a45p+15")])
+@pytest.mark.parametrize(
+    ("dtype", "expected"), [("f4", "0x1.046fa9fb8744ap+15"), ("f8", "0x1.046fa9de44a45p+15")]
+)
 def test_norm_does_not_depend_on_the_rounding_of_einsum(monkeypatch, dtype, expected):
     def round_differently(*arguments, **keywords):
         return np.nextafter(EINSUM(*arguments, **keywords), np.inf)

@@ -4,6 +4,7 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
 from msgspec.structs import replace
 from uploads.minio_server import ACCESS_KEY_ID
 from uploads.stores import SESSION_TOKEN
@@ -99,6 +100,19 @@ def test_store_that_rarely_races_is_refused_and_stays_refused(s3_server, monkeyp
     for _ in range(2):
         with pytest.raises(StoreError, match="does not support conditional writes"):
             check.check_store(store, is_index_new=True)
+
+
+@parametrize_trigger("atomic_count", 9, 1000, "a finite probe can miss a rare race")
+def test_store_that_races_after_many_atomic_writes_is_refused(s3_server, monkeypatch, atomic_count):
+    store, check = open_store(s3_server.create_bucket(), 60), store_index.ConditionalWriteCheck()
+    success_counts = iter([1] * atomic_count + [2])
+    monkeypatch.setattr(store_index, "_count_successful_probes", lambda _: next(success_counts))
+    try:
+        check.check_store(store, is_index_new=True)
+    except StoreError as error:
+        assert "does not support conditional writes" in str(error)
+    else:
+        check_promise(False)
 
 
 def test_errors_name_their_cause_and_no_credential(s3_server):
