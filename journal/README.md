@@ -444,6 +444,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 ### PyTorch and data loading
 
 - [A rollback restarted a noisy program twice](noisy-rollback-restarted-twice.md)
+- [The clipping norm differed on Arm](clipping-norm-differed-on-arm.md)
 - [The ranks of one warm-up got different inputs](ranks-repeated-different-inputs.md)
 - [An evaluation's random draws made healthy groups fail the audit](evaluation-failed-the-audit.md)
 - [`verify` reported a stream's cursors as undeclared state](verify-compared-stream-cursors.md)
@@ -572,6 +573,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A machine that was replaced from a copy forked the job](copied-machine-forked-the-job.md)
 - [A new session during the last checkpoint released the groups without it](new-session-skipped-last-checkpoint.md)
 - [A pause of the service removed healthy groups, or hid a dead one](service-pause-as-evidence.md)
+- [A rank could be admitted during a replay](admission-during-a-replay.md)
 - [A recovery refused the groups that it waited for](recovery-refused-the-groups-it-awaited.md)
 - [A replaced machine forked the job](replaced-machine-forked-the-job.md)
 - [A restart after a forced recovery needs another force (open)](second-force-after-a-restart.md)
@@ -620,6 +622,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Groups that were never admitted blocked a resume](unadmitted-groups-blocked-a-resume.md)
 - [Intact restore points were deleted as missing](restore-points-deleted-as-missing.md)
 - [Intact uploads could not be used](uploads-were-unreachable.md)
+- [NFS with local locks, and a backup of a running job](nfs-local-locks-and-live-backups.md)
 - [No standby could take over after a power loss](no-takeover-without-group-count.md)
 - [One force dropped a saved step, and a replaced job's disk joined the new job](one-force-dropped-a-saved-step.md)
 - [One full disk deleted the retained checkpoints on all disks](one-full-disk-deleted-all-copies.md)
@@ -636,6 +639,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [The restore point of step 0 was not repaired](first-restore-point-not-repaired.md)
 - [Two old disks refuted a step with a retained checkpoint](old-disks-refuted-a-retained-step.md)
 - [Uploads ended for good](uploads-ended-for-good.md)
+- [What a store adds when machines are restored from copies](what-a-store-adds-to-old-copies.md)
 - [`check` failed a correct job whose service file was missing](checker-missing-service-file.md)
 - [`chmod -R` marked the directories of a running job as copies](chmod-marked-running-directories-as-copies.md)
 - [`export --allow-older` ignored retained checkpoints](allow-older-ignored-retained-checkpoints.md)
@@ -643,9 +647,13 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 
 ### Other
 
+- [A JAX array aliases the state](jax-array-aliases-the-state.md)
 - [A disk that hung for 80 s ended its launcher](hung-disk-ended-its-launcher.md)
+- [A rebooted launcher counted as a refusal](rebooted-launcher-counted-as-refused.md)
 - [A running group that lacked a rank did not vote](incomplete-running-group-did-not-vote.md)
 - [A spare started a position that was revoked](spare-started-revoked-position.md)
+- [Errors of the status that stay open](status-errors-that-stay-open.md)
+- [One group saves a stuck bit](single-group-saves-a-stuck-bit.md)
 - [The disk of a cordoned machine did not vote](left-disk-did-not-vote.md)
 - [One machine's failures ended the launchers of healthy machines](faulty-machine-ended-healthy-launchers.md)
 - [A member's SIGTERM ended all launchers of its group](member-signal-ended-sibling-launchers.md)
