@@ -1,6 +1,6 @@
 """Tells a program's change of the state outside an update from a memory fault."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 
 from epochfence.protocol.service_messages import StateModified
 
@@ -9,8 +9,8 @@ class ModificationEvidence:
     """All groups run one program, while a memory fault affects one group. Ids are of processes."""
 
     def __init__(self) -> None:
-        self.saved_contributors: Collection[int] = ()
-        """The groups that computed the last step that this term has saved."""
+        self.saved_process_ids: set[int] = set()
+        """The processes that computed the last step that this term has saved."""
         self._flips: dict[int, tuple[str, set[int]]] = {}
         """By group, its last digest and the contributors that have not reported the same."""
         self._suspected: StateModified | None = None
@@ -23,8 +23,9 @@ class ModificationEvidence:
     def has_suspected_change(self) -> bool:
         return self._suspected is not None
 
-    def record_saved_step(self, contributors: Collection[int]) -> None:
-        self.saved_contributors = contributors
+    def record_saved_step(self, process_ids: set[int], *, is_adopted: bool) -> None:
+        """A new process may have acknowledged an adopted step for its predecessor."""
+        self.saved_process_ids = self.saved_process_ids & process_ids if is_adopted else process_ids
 
     def record_flip(self, group: int, digest: str, contributors: Iterable[int]) -> bool:
         """Return whether all of several contributors have now reported `digest`."""

@@ -123,7 +123,7 @@ def try_commit(state: JobState) -> None:
 
 def _commit_step(state: JobState, value: StepValue) -> None:
     assert state.epoch is not None
-    previous = state.commit
+    previous, adopted = state.commit, state.epoch.adopted
     checkpoint = state.checkpoints.complete or value.snapshot
     if state.checkpoints.complete is None:
         state.checkpoints.adopt_first_checkpoint(checkpoint, state.epoch)
@@ -149,7 +149,10 @@ def _commit_step(state: JobState, value: StepValue) -> None:
     steady = (g.steps.compute_seconds for g in members if not g.steps.is_first_computation)
     busy = (group.session.acknowledged_busy_seconds for group in members)
     contributors = set(list_contributors(state.schedule, value.step))
-    state.suspicion.modifications.record_saved_step(contributors)
+    state.suspicion.modifications.record_saved_step(
+        set(_iter_process_ids(g for g in members if g.id in contributors or value.step == 0)),
+        is_adopted=value.step > 0 and bool(adopted and adopted.value.step == value.step),
+    )
     seconds = {
         group.id: max(group.steps.compute_seconds, group.session.acknowledged_busy_seconds)
         for group in members
@@ -338,9 +341,8 @@ def handle_modified_state(state: JobState, group: Group, message: StateModified)
             # The refusal waits for the repeated computation, whose change would name the tensor.
             evidence.record_change(message, set(_iter_process_ids(state.groups)), set())
     elif message.step >= state.saved_step:
-        peer_ids = evidence.saved_contributors or contributors
-        witness_ids = set(_iter_process_ids(each for each in state.groups if each.id in peer_ids))
-        evidence.record_change(message, set(_iter_process_ids([group])), witness_ids)
+        reporter_ids = set(_iter_process_ids([group]))
+        evidence.record_change(message, reporter_ids, evidence.saved_process_ids)
         if error := evidence.find_error(_iter_process_ids(state.groups)):
             state.add_notice(error)
             state.send_message(state.groups, Refusal(error, is_fatal=True))
