@@ -14,6 +14,9 @@ so a restart of the service cannot hide a write. A process's second such change 
 | Raise the size limit to a cache line | It guesses, and would undo a write of a scalar in all groups or in a job of one group. |
 | Restart once the job has saved a later step | A job at its minimum saves none. |
 
+The model tester `tester-batch1` lost a write of both groups by killing one: the witnesses were stored as groups, so the new process counted. They are now processes (`tests/member/test_restarted_witness.py`).
+It also showed that single writes of different groups in different steps are all undone. That stays, since a large job has bursts on different machines. A burst in a term's first step has no witness, and is refused.
+
 **Cost.** One write through an alias or `parameter.data`, in exactly one of several groups, leaves the same bytes as a memory fault. It was refused, and is now undone with a warning, so the guarantees' exception is wider.
 Three tests required that refusal, and now require it of two groups, of a sole group, and of a second write. A burst in a job of one group is still refused (expected failure).
 The simulator does not send these reports, so the rule has tests with real processes, and no invariant.
