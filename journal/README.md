@@ -740,6 +740,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A hung disk was blamed on healthy batches](hung-disk-blamed-batches.md)
 - [A reproducible job moved a suspect batch](reproducible-job-moved-suspect.md)
 - [A resume started without a slightly late group](resume-omitted-late-group.md)
+- [One signal drained a launcher's groups on different steps](signal-drained-groups-apart.md)
 - [The documents contradicted each other](documents-contradicted-each-other.md)
 - [An admitted rank installed an older snapshot](admitted-rank-installed-an-older-snapshot.md)
 - [An aggregator admitted a member of another run](aggregator-admitted-other-run.md)
