@@ -109,7 +109,7 @@ def start_blocked_drain(workspace, run, quorum):
 def restart_service(workspace, service, quorum):
     service.process.kill()
     service.process.wait()
-    workspace.start_service(2, "--min-replicas=1", f"--listen={quorum}")
+    return workspace.start_service(2, "--min-replicas=1", f"--listen={quorum}")[0]
 
 
 def test_confirmed_drain_outlasts_a_service_restart(workspace):
@@ -129,6 +129,32 @@ def test_confirmed_drain_outlasts_a_service_restart(workspace):
     restart_service(workspace, service, quorum)
     workspace.set_flag("resume")
     assert [launcher.wait_for_exit() for launcher in launchers[2:]] == [0, 0]
+
+
+def test_launcher_that_missed_the_confirmation_of_a_drain_exits(workspace):
+    service, quorum = workspace.start_service(2, "--min-replicas=1")
+    options = (f"--quorum={quorum}", "--group-size=2", "--launcher-count=4", "--standbys=0")
+    program = ("--", sys.executable, "-c", PROGRAM)
+    drained = [
+        workspace.start_command("run", *options, f"--launcher-index={index}", *program)
+        for index in range(4)
+    ][2:]
+    wait_for_steps(quorum, 0, 1)
+    for launcher in drained:
+        launcher.process.send_signal(signal.SIGSTOP)
+    service = restart_service(workspace, service, quorum)  # This closes their subscriptions.
+    wait_for_steps(quorum, 0, 1)
+    workspace.run_command("drain", 1, "--force", f"--quorum={quorum}")
+    restart_service(workspace, service, quorum)
+    wait_for_steps(quorum, 0)
+    for launcher in drained:
+        launcher.process.send_signal(signal.SIGCONT)
+    for launcher in drained:
+        wait_for_result(
+            lambda each=launcher: each.process.poll() is not None or "; restarting" in each.stderr
+        )
+        assert "; restarting" not in launcher.stderr
+        assert launcher.wait_for_exit() == 0
 
 
 def test_drain_command_waits_through_a_service_restart(workspace):

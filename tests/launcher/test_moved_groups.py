@@ -9,9 +9,14 @@ from launcher.commands import wait_for_steps
 from epochfence.checkpoint.file import read_export
 
 SCRIPT = """
-import os, time
+import atexit, os, time
 import numpy as np
 from epochfence import Replica
+
+@atexit.register
+def wait_before_exit():
+    while os.path.exists(f"hold-exit-{os.environ['EPOCHFENCE_GROUP']}"):
+        time.sleep(0.02)
 
 def apply_update(state, gradients, step_index):
     state["weights"] += gradients["weights"]
@@ -70,3 +75,22 @@ def test_drained_launcher_without_a_service_does_not_export_a_running_job(worksp
     assert "the job finished" not in first.stderr
     assert not list(workspace.directory.glob("exports/final-*"))
     wait_for_steps(quorum, 1)
+
+
+@pytest.mark.parametrize(
+    ("data_directory", "has_store"), [("data", False), ("other-data", False), ("other-data", True)]
+)
+def test_run_may_end_before_the_last_drained_process_exits(workspace, data_directory, has_store):
+    options = [f"--checkpoint-url=file://{workspace.directory}/store"] * has_store
+    _, quorum = workspace.start_service(2, "--min-replicas=1", *options)
+    workspace.set_flag("hold-exit-0")
+    first = workspace.start_command("run", f"--quorum={quorum}", *OPTIONS, *PROGRAM)
+    second = drain_first_launcher(workspace, quorum, data_directory)
+    wait_for_steps(quorum, 1)
+    workspace.set_flag("stop")
+    assert second.wait_for_exit() == 0
+    (workspace.directory / "hold-exit-0").unlink()
+    assert first.wait_for_exit() == 0
+    has_final_step = data_directory == "data" or has_store
+    assert bool(list(workspace.directory.glob("exports/final-*"))) == has_final_step
+    assert ("writing no final export" in first.stderr) != has_final_step

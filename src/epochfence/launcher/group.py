@@ -311,7 +311,9 @@ class GroupSupervisor:
     @property
     def _is_drain_confirmed(self) -> bool:
         status = self._watcher.status
-        return bool(status and self.group in status.drained_groups and self.health.has_connected)
+        if status and self.group in status.drained_groups and self.health.has_connected:
+            return True
+        return any(each.is_drain_confirmed for each in self._read_programs())
 
     @property
     def _has_signalled_sibling(self) -> bool:
@@ -326,6 +328,13 @@ class GroupSupervisor:
     def is_drained(self) -> bool:
         """Whether a drain has ended this launcher's part of the group for good."""
         return self._is_drain_confirmed and not self._has_signalled_sibling
+
+    @property
+    def was_released_in_loop(self) -> bool:
+        """Whether its ranks left before the loop's end on purpose, as in a drain."""
+        is_released = self.is_drained or any(each.is_released for each in self._read_programs())
+        has_failed = self._has_missed_end or self.has_failed_after_run
+        return is_released and not (self.has_ended_loop or has_failed)
 
     def _find_unreleased_rank(self) -> int | None:
         """Return a rank that hangs after its drained leader's exit, which no service detects."""
@@ -516,7 +525,7 @@ class GroupSupervisor:
         if self._is_stopping or not (self._has_remote_ranks and self.health.has_connected):
             return None
         await watcher.refresh_status()
-        has_left = self._has_left or watcher.has_group_left(self.group)
+        has_left = self._has_left or watcher.has_group_left(self.group) or self.is_drained
         has_left = has_left and not self._has_signalled_sibling
         # The run may have ended since the sibling's drain, and the program may have another.
         has_stopped_sibling = self.rendezvous is not None and self.rendezvous.has_stopped_sibling

@@ -363,8 +363,8 @@ class Launcher:
         Its own had exited by `exited_at`. Members without a launcher show only as group states.
         """
         watcher, saved_step = self._watcher, self._watcher.saved_step
-        if watcher.is_job_finished:
-            return False
+        if watcher.is_job_finished:  # Drained processes may exit after the end of the run.
+            return bool(self._groups) and all(g.was_released_in_loop for g in self._groups)
         if watcher.peers.is_running:
             return True
         if watcher.requested_at < exited_at:  # The states may be those of its own groups.
@@ -375,8 +375,10 @@ class Launcher:
         return watcher.saved_step > saved_step or bool(watcher.get_all_states() & CONNECTED_STATES)
 
     def _has_final_step(self) -> bool:
-        """Return whether a job with moved groups has ended at the step in --data-dir."""
+        """Return whether a job with moved groups has ended at the step in --data-dir or its store."""
         watcher, directory = self._watcher, self._settings.data_directory
+        if watcher.is_job_finished and self._get_status().sealed_url:
+            return True
         has_ended = (
             watcher.is_job_finished
             or self._settings.service is not None  # It was kept until all groups had left.

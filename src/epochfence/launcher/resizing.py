@@ -162,7 +162,11 @@ class GroupSelection:
         for assignment in candidates:
             group, marker_path = assignment.group, self._get_marker_path(assignment.group)
             if self._watcher.is_surplus(group) and exists(marker_path):
-                logger.warning("group %d: not starting, since a resize has released it", group)
+                logger.warning(
+                    "group %d: not starting, since a resize has released it; to add it again, "
+                    "start this launcher after `epochfence resize`",
+                    group,
+                )
             elif (
                 is_needed
                 or group < status.waiting_group_limit

@@ -239,6 +239,7 @@ class Replica:
                 close_position=None,
                 has_left=False,
                 is_released=False,
+                is_drain_confirmed=False,
                 has_lost_rank=False,
                 needs_restart=False,
                 awaited_run_number=previous.next_run_number,
@@ -299,7 +300,7 @@ class Replica:
             self._program.update_state(has_lost_rank=has_lost_rank)
 
     def _record_release(self, release: Release) -> None:
-        self._program.update_state(is_released=True)
+        self._program.update_state(is_released=True, is_drain_confirmed=release.is_drain_confirmed)
         if release.needs_restart:  # A release without rank 0 must not clear this rank's own flag.
             self._program.update_state(needs_restart=True)
 

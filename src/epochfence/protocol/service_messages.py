@@ -660,6 +660,8 @@ class Release(Message, frozen=True):
     """The current epoch has saved no later step, and can save none without this group."""
     needs_restart: bool = False
     """From a leader: the group has left because of a rank's `Leave.needs_restart`."""
+    is_drain_confirmed: bool = False
+    """A command's drain has ended the group for good. Its launchers may get no status with it."""
 
 
 # Operator commands. Each is the first message of its connection.

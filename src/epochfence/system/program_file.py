@@ -51,6 +51,8 @@ class ProgramState(msgspec.Struct, frozen=True):
     """The end of the current `extend_deadline` block's timeout, in `time.monotonic`."""
     is_released: bool = False
     """The last Replica has raised MemberReleased."""
+    is_drain_confirmed: bool = False
+    """This is `Release.is_drain_confirmed` of that release."""
     needs_restart: bool = False
     """The last Replica has left in order, since a rollback has returned to an earlier loop."""
     standbys: tuple[str, ...] = ()

@@ -194,10 +194,13 @@ def release_group(state: JobState, group: Group) -> None:
     is_drain = group.departure.is_drain and group.id < state.group_limit
     is_repeated = needs_run and state.run_end.number > 0 and not (has_left_run or is_drain)
     end = _find_epoch_end(state, group)
-    state.send_message([group], Release(text, commit, number, is_late, is_drain, is_repeated, end))
+    release = Release(text, commit, number, is_late, is_drain, is_repeated, end)
     is_commanded = group.departure.drain_connections or group.departure.is_command_repeated
     if is_commanded or group.run.is_drained_by_signal:
         group.run.confirm_drain()
+    # A launcher's signal may still revoke the confirmation of a member's signal.
+    is_confirmed = is_drain and group.run.is_drain_confirmed and not group.run.is_drained_by_signal
+    state.send_message([group], replace(release, is_drain_confirmed=is_confirmed))
     if group.departure.drain_connections:
         is_pending = _is_copy_pending(state, group)
         answer_drains(state, group, CommandResult(True, text, is_copy_pending=is_pending))
