@@ -1,10 +1,12 @@
 """Drains of a group whose program is busy or hung."""
 
+import os
 import signal
 import sys
 import time
 
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
 from launcher.commands import wait_for_result, wait_for_steps
 
 from epochfence.protocol.records import parse_addresses
@@ -131,20 +133,28 @@ def test_confirmed_drain_outlasts_a_service_restart(workspace):
     assert [launcher.wait_for_exit() for launcher in launchers[2:]] == [0, 0]
 
 
-def test_launcher_that_missed_the_confirmation_of_a_drain_exits(workspace):
+@parametrize_trigger("is_killed", False, True, "only the term's memory had the confirmation")
+def test_launcher_that_missed_the_confirmation_of_a_drain_exits(workspace, is_killed):
     service, quorum = workspace.start_service(2, "--min-replicas=1")
     options = (f"--quorum={quorum}", "--group-size=2", "--launcher-count=4", "--standbys=0")
-    program = ("--", sys.executable, "-c", PROGRAM)
+    program = ("--", sys.executable, "-c", PROGRAM, "group")
     drained = [
         workspace.start_command("run", *options, f"--launcher-index={index}", *program)
         for index in range(4)
     ][2:]
     wait_for_steps(quorum, 0, 1)
+    pids = [int(each.wait_for_matches(r"started rank \d \(pid (\d+)\)")[0]) for each in drained]
     for launcher in drained:
         launcher.process.send_signal(signal.SIGSTOP)
     service = restart_service(workspace, service, quorum)  # This closes their subscriptions.
     wait_for_steps(quorum, 0, 1)
+    if is_killed:  # The programs must not raise MemberReleased.
+        workspace.set_flag("busy")
+        paths = workspace.directory.glob
+        wait_for_result(lambda: "True" in map(os.readlink, paths("is-blocked-*")), "a blocked step")
     workspace.run_command("drain", 1, "--force", f"--quorum={quorum}")
+    for pid in pids if is_killed else ():
+        os.kill(pid, signal.SIGKILL)
     restart_service(workspace, service, quorum)
     wait_for_steps(quorum, 0)
     for launcher in drained:
@@ -153,7 +163,7 @@ def test_launcher_that_missed_the_confirmation_of_a_drain_exits(workspace):
         wait_for_result(
             lambda each=launcher: each.process.poll() is not None or "; restarting" in each.stderr
         )
-        assert "; restarting" not in launcher.stderr
+        check_promise("; restarting" not in launcher.stderr, launcher.stderr)
         assert launcher.wait_for_exit() == 0
 
 

@@ -6,6 +6,7 @@ import sys
 import time
 
 import pytest
+from jobs.known_issues import check_promise, mark_known_issue
 from launcher.commands import EPOCHFENCE, create_program_command, is_alive, wait_for_steps
 
 
@@ -37,7 +38,7 @@ def test_signal_in_a_long_step_gives_the_signal_exit_code_without_an_export(work
 
 @pytest.mark.parametrize(
     "prefix",
-    ["", pytest.param("setsid", marks=pytest.mark.xfail(strict=True, reason="it left the group"))],
+    ["", pytest.param("setsid", marks=mark_known_issue("it left the process group"))],
 )
 def test_child_of_a_wrapper_ends_with_a_killed_launcher_and_reaper(workspace, prefix):
     script = f"{prefix} sh -c 'echo $0,$$; exec sleep 90' $PPID & wait"
@@ -52,7 +53,7 @@ def test_child_of_a_wrapper_ends_with_a_killed_launcher_and_reaper(workspace, pr
         time.sleep(0.02)
     if has_survived := is_alive(child_pid):
         os.kill(child_pid, signal.SIGKILL)
-    assert not has_survived
+    check_promise(not has_survived)
 
 
 def test_launcher_that_inherits_an_ignored_sigchld_reads_exit_codes(workspace):

@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -169,7 +170,9 @@ def test_frozen_group_is_not_restarted_after_its_drain(workspace):
     ]
 
 
-NO_RECORD = pytest.mark.xfail(strict=True, reason="no reachable process or disk knows of the end")
+NO_RECORD = pytest.mark.xfail(
+    strict=True, raises=subprocess.TimeoutExpired, reason="no reachable process or disk has the end"
+)
 
 
 @pytest.mark.parametrize("directory", ["data", pytest.param("own-disk", marks=NO_RECORD)])
