@@ -15,6 +15,9 @@ unless the run has ended.
 
 **Cost.** Such a launcher exits 3 s after the others. It starts no groups for a later growth.
 
-**Not covered.** If the run ends before the last drained process has exited, the launcher attempts the export as before.
+**Second fix.** If the run ended before the last drained process had exited, the launcher still attempted the export, and exited with 5.
+A finished run now also counts as continued elsewhere if all of the launcher's groups were released inside their loops without a failure.
+A missing loop end alone would not do, since a wrapper may hide the program files. The failing path could export from a sealed store,
+so that source now serves both orders of events.
 
 **Test.** `tests/launcher/test_moved_groups.py`.
