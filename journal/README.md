@@ -378,6 +378,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A frozen group returned after its drain](drained-group-restarted.md)
 - [A healed group's next Replica inherited the end of the previous stage](next-replica-inherited-the-stage-end.md)
 - [A hung base checkpoint blocked SIGTERM, drains, stops and shrinks](hung-base-checkpoint-blocked-drains.md)
+- [Early and missing exits that stay open](exits-that-stay-open.md)
 - [Hung disks blocked a run's first step and the operator's commands](checkpoint-write-deadline.md)
 - [A hung learner of a staged program was not restarted](hung-learner-of-staged-program.md)
 - [A late group exited with 0 without its code after the loop](late-group-exited-with-zero.md)
