@@ -375,7 +375,7 @@ class Launcher:
         return watcher.saved_step > saved_step or bool(watcher.get_all_states() & CONNECTED_STATES)
 
     def _has_final_step(self) -> bool:
-        """Return whether a job with moved groups has ended at the step in --data-dir or its store."""
+        """Return whether a job with moved groups has ended at a step in --data-dir or a store."""
         watcher, directory = self._watcher, self._settings.data_directory
         if watcher.is_job_finished and self._get_status().sealed_url:
             return True
