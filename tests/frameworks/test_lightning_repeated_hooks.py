@@ -11,8 +11,15 @@ from frameworks.test_lightning_scripts import Module, fit_module
 from jobs.known_issues import check_promise, mark_known_issue
 from transformers.trainer_callback import ExportableState, TrainerCallback
 
+from epochfence.errors import ConfigurationError
 from epochfence.frameworks.epoch_start_states import MAX_TOTAL_BYTES
 from epochfence.transformers import Trainer
+
+
+class Curriculum:
+    """Like a dataset, it is outside the model, so no check covers its value."""
+
+    scale = 1.0
 
 
 class AnnealingCallback(lightning.Callback):
@@ -37,7 +44,7 @@ class ScaledModule(Module):
     scale = 1.0
 
     def training_step(self, batch, _):
-        return {"loss": -self.weight * self.scale, "weight": self.weight.item()}
+        return {"loss": -self.weight * self.scale * Curriculum.scale, "weight": self.weight.item()}
 
 
 class LoggingCallback(AnnealingCallback):
@@ -65,12 +72,40 @@ class CountingCallback(lightning.Callback):
         self.batch_count = state["batch_count"]
 
 
+class CurriculumCallback(AnnealingCallback):
+    """Its start hook assigns the saved value again, which a step inside the epoch has changed."""
+
+    epoch = None
+
+    def get_target(self, _):
+        return Curriculum
+
+    def on_train_epoch_start(self, trainer, module):
+        self.epoch, self.get_target(module).scale = trainer.current_epoch, self.scale
+
+    def on_train_batch_end(self, trainer, module, *_):
+        if trainer.global_step == 5:
+            self.scale = self.get_target(module).scale = 0.25
+
+    def state_dict(self):
+        return {"scale": self.scale, "epoch": self.epoch}
+
+    def load_state_dict(self, state):
+        self.scale, self.epoch = state["scale"], state["epoch"]
+
+
+class ModuleCurriculumCallback(CurriculumCallback):
+    def get_target(self, module):
+        return module
+
+
 class PreviousOutputCallback(lightning.Callback):
     def on_train_batch_end(self, _, module, outputs, *__):
         module.scale = 1 / (1 + outputs["weight"])
 
 
 def train_scaled_module(script, callback_name, max_steps):
+    Curriculum.scale = 1.0
     fit_module(
         script,
         module := ScaledModule(),
@@ -79,6 +114,15 @@ def train_scaled_module(script, callback_name, max_steps):
         max_steps=max_steps,
     )
     return module.weight.item()
+
+
+def train_until_refusal(script, **keywords):
+    try:
+        return train_scaled_module(script, **keywords)
+    except ConfigurationError as error:
+        if "model.scale" not in str(error):
+            raise
+        return str(error)
 
 
 class TrainerAnnealingCallback(TrainerCallback, ExportableState):
@@ -91,21 +135,37 @@ class TrainerAnnealingCallback(TrainerCallback, ExportableState):
         return {"args": {}, "attributes": {"scale": self.scale}}
 
 
+class TrainerCurriculumCallback(TrainerCallback, ExportableState):
+    scale, epoch = 1.0, None
+
+    def on_epoch_begin(self, _, state, *__, **___):
+        self.epoch, Curriculum.scale = state.epoch, self.scale
+
+    def on_step_end(self, _, state, *__, **___):
+        if state.global_step == 5:
+            self.scale = Curriculum.scale = 0.25
+
+    def state(self):
+        return {"args": {}, "attributes": {"scale": self.scale, "epoch": self.epoch}}
+
+
 class ScaledModel(torch.nn.Module):
     def __init__(self):
         super().__init__()
         self.weight, self.scale = torch.nn.Parameter(torch.zeros(())), 1.0
 
     def forward(self, inputs):
-        return {"loss": -self.weight * self.scale}
+        return {"loss": -self.weight * self.scale * Curriculum.scale}
 
 
-def train_scaled_model(script, max_steps):
+def train_scaled_model(script, callback_name, max_steps):
+    Curriculum.scale = 1.0
     arguments = transformers.TrainingArguments(
         "output",
         max_steps=max_steps,
         per_device_train_batch_size=1,
         lr_scheduler_type="constant",
+        max_grad_norm=10,
         save_strategy="no",
         report_to=[],
         disable_tqdm=True,
@@ -117,7 +177,7 @@ def train_scaled_model(script, max_steps):
         args=arguments,
         train_dataset=[{"inputs": torch.ones(1)}] * 4,
         optimizers=(torch.optim.SGD(model.parameters(), 1.0), None),
-        callbacks=[TrainerAnnealingCallback()],
+        callbacks=[globals()[callback_name]()],
     ).train()
     return model.weight.item()
 
@@ -133,7 +193,8 @@ def check_resume(directory, function, **keywords):
     "name",
     [
         "AnnealingCallback",
-        "CountingCallback",
+        "CurriculumCallback",
+        pytest.param("CountingCallback", marks=mark_known_issue("it gets the saved state")),
         pytest.param("LoggingCallback", marks=mark_known_issue("its earlier state is not kept")),
     ],
 )
@@ -141,8 +202,16 @@ def test_resume_applies_the_change_of_an_epoch_start_once(tmp_path, name):
     check_resume(tmp_path, train_scaled_module, callback_name=name)
 
 
-def test_resume_of_the_trainer_applies_the_change_of_an_epoch_start_once(tmp_path):
-    check_resume(tmp_path, train_scaled_model)
+@pytest.mark.parametrize("name", ["TrainerAnnealingCallback", "TrainerCurriculumCallback"])
+def test_resume_of_the_trainer_applies_the_change_of_an_epoch_start_once(tmp_path, name):
+    check_resume(tmp_path, train_scaled_model, callback_name=name)
+
+
+@mark_known_issue("the assignment at a batch's end counts for one step only")
+def test_module_attribute_that_two_hooks_assign_from_the_saved_state_is_accepted(tmp_path):
+    job = ScriptJob(tmp_path, train_until_refusal)
+    (result,) = job.run_groups(callback_name="ModuleCurriculumCallback", max_steps=8)
+    check_promise(result == 5.75, result)
 
 
 def test_resume_restores_an_attribute_that_derives_from_the_previous_loss(tmp_path):

@@ -99,21 +99,21 @@ class CallbackStates:
     @contextmanager
     def track_epoch_start(self, epoch: int, *, is_repeated: bool) -> Iterator[None]:
         """Wraps `on_train_epoch_start`. `is_repeated` means that a step of `epoch` is saved."""
-        values = self._loop.values
-        if not is_repeated:
-            keys = {
-                callback.state_key
-                for callback in self._list_callbacks()
-                if is_overridden("on_train_epoch_start", callback)
-            }
-            states = {key: state for key, state in self._copy_states().items() if key in keys}
-            store_epoch_start_states(values, epoch, states)
-        earlier_states = copy_epoch_start_states(values, epoch) if is_repeated else {}
-        self._load_states(earlier_states)
+        if is_repeated:
+            saved_states = self._get_saved_states()
+            earlier_states = copy_epoch_start_states(self._loop.values, epoch, saved_states)
+            self._load_states(earlier_states)
+            yield
+            self._load_states({key: saved_states[key] for key in earlier_states})
+            return
+        keys = {
+            callback.state_key
+            for callback in self._list_callbacks()
+            if is_overridden("on_train_epoch_start", callback)
+        }
+        earlier_states = {key: state for key, state in self._copy_states().items() if key in keys}
         yield
-        self._load_states(
-            {k: v for k, v in self._get_saved_states().items() if k in earlier_states}
-        )
+        store_epoch_start_states(self._loop.values, epoch, earlier_states, self._copy_states())
 
     def load_states(self) -> None:
         self._load_states(self._get_saved_states())

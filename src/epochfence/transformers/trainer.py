@@ -128,8 +128,11 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         del self.callback_handler.on_epoch_begin
         self._previous_buffers = {buffer: buffer.detach() for buffer in self.model.buffers()}
         self._initial_generators = GeneratorSnapshot()
-        self._initial_attributes = self._copy_epoch_start_attributes()
-        with self._guard_hooks("on_epoch_begin"):
+        self._first_epoch_values: dict[str, Any] = {}
+        with (
+            self._record_epoch_start(self._first_epoch_values, 0),
+            self._guard_hooks("on_epoch_begin"),
+        ):
             return self.callback_handler.on_epoch_begin(*arguments, **keywords)
 
     def _guard_hooks(self, event: str) -> AbstractContextManager[None]:
@@ -243,8 +246,16 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
             if getattr(type(callback), "on_epoch_begin", None) is not TrainerCallback.on_epoch_begin
         }
 
+    @contextmanager
+    def _record_epoch_start(self, values: dict[str, Any], epoch: int) -> Iterator[None]:
+        earlier_states = self._copy_epoch_start_attributes()
+        yield
+        store_epoch_start_states(values, epoch, earlier_states, self._copy_epoch_start_attributes())
+
     def _load_epoch_start_attributes(self, loop: FrameworkLoop, epoch: int) -> None:
-        states = copy_epoch_start_states(loop.values, epoch) if epoch else self._initial_attributes
+        """The callbacks must have their saved attributes."""
+        values = loop.values if epoch else self._first_epoch_values
+        states = copy_epoch_start_states(values, epoch, self._copy_epoch_start_attributes())
         for index, callback in enumerate(self._list_stateful_callbacks()):
             for name, value in states.get(str(index), {}).items():
                 setattr(callback, name, copy.deepcopy(value))
@@ -377,9 +388,9 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         epoch, offset = divmod(loop.completed_index, self._epoch_step_count)
         if epoch and not offset and not loop.is_warmup:
             self._started_epoch = epoch
-            store_epoch_start_states(loop.values, epoch, self._copy_epoch_start_attributes())
             loop.end_epoch()
-            self._call_start_callbacks(loop, "on_epoch_begin", loop.completed_index)
+            with self._record_epoch_start(loop.values, epoch):
+                self._call_start_callbacks(loop, "on_epoch_begin", loop.completed_index)
             self._begin_dataset_epoch(loop, epoch)
         while True:
             with suppress(StepRestartError):
