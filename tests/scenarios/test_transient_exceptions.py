@@ -46,3 +46,45 @@ def test_single_exception_after_an_earlier_outage_moves_no_batch(batches_per_ste
     runner.job.bad_batches.clear()
     runner.run_script(f"start {GROUPS}\nwait A saved_step>{get_status(runner).saved_step}")
     check_batches_are_contiguous(runner)
+
+
+def start_short_job(batches_per_step, final_step):
+    """Only 6 of its 10 groups return after their exit in step 5."""
+    runner = ScenarioRunner(seed=0)
+    options = f"batches_per_step={batches_per_step} final_step={final_step}"
+    runner.run_script(f"""
+        job group_count=10 min_replicas=6 has_launchers=true compute_seconds=0.3 {options}
+        start A,0,1,2,3,4,5,6,7,8,9
+        wait A saved_step=4
+        sleep 0.1
+        kill 0,1,2,3,4,5,6,7,8,9
+    """)
+    return runner
+
+
+@pytest.mark.parametrize(
+    ("batches_per_step", "exception_count", "final_step"),
+    [(0, 2, 9), (0, 2, 14), (0, 2, 18), (0, 3, 14), (10, 3, 7), (10, 3, 9)],
+)
+def test_replacements_pass_over_no_more_batches_than_the_remaining_steps_consume(
+    batches_per_step, exception_count, final_step
+):
+    runner = start_short_job(batches_per_step, final_step)
+    runner.run_script("bad-batches 0:9999 exited")
+    for _ in range(exception_count):
+        runner.run_script(f"start 0,1,2,3,4,5\nwait A epoch>{get_status(runner).epoch}\nsleep 0.6")
+    runner.job.bad_batches.clear()
+    runner.run_script(f"start 0,1,2,3,4,5\nwait A saved_step={final_step}")
+    check_batches_are_contiguous(runner)
+
+
+@pytest.mark.parametrize("batches_per_step", [0, 6])
+def test_persistent_exceptions_in_the_last_steps_are_still_passed_over(batches_per_step):
+    runner = start_short_job(batches_per_step, 7)
+    first_index = len(runner.job.invariants.branch.used_batches)
+    runner.run_script(f"bad-batches {first_index}:{first_index + 20} exited")
+    for _ in range(5):
+        runner.run_script(f"start 0,1,2,3,4,5\nwait A epoch>{get_status(runner).epoch}\nsleep 0.6")
+        if get_status(runner).saved_step > 4:
+            return
+    pytest.fail("step 5 was not saved within a launcher's restarts")

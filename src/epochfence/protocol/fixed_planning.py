@@ -18,6 +18,7 @@ from epochfence.protocol.planning import (
     MAX_CONCURRENT_EXITS,
     MAX_SUSPECT_ROW_COUNT,
     find_replacement_distance,
+    may_be_transient,
 )
 from epochfence.protocol.records import BatchCounts, BatchLists, FailedBatch, Schedule
 from epochfence.protocol.schedule import (
@@ -153,6 +154,7 @@ def plan_fixed_schedule(
     requeued: Collection[int] = (),
     unconfirmed: Collection[int] = (),
     is_reproducible: bool = False,
+    final_step: int | None = None,
 ) -> Schedule:
     """Return the schedule of an epoch of `groups` whose first unsaved step is `first_step`.
 
@@ -183,6 +185,11 @@ def plan_fixed_schedule(
     has_hung = any(batch.step == first_step and batch.fault == "hung" for batch in failures)
     distance = find_replacement_distance(failures, previous, first_step)
     distance = None if is_reproducible else distance
+    if distance is not None and final_step is not None and may_be_transient(failures, first_step):
+        pending_count = len(unassigned) + distance
+        later_steps = range(first_step + 1, final_step + 1)[:pending_count]
+        if pending_count > sum(get_batch_count(batch_counts, step) for step in later_steps):
+            distance = None
     # A suspect of a later step keeps its position among the batches of a reproducible job.
     ordered = set(sorted(unassigned)[row.free_count :]) - old_batches if is_reproducible else set()
     deferred = []

@@ -26,6 +26,8 @@ MIN_ADJACENT_COUNT = 4
 """A range may be bad once this many failed batches of one step have a failed neighbor."""
 MAX_PENDING_COUNT = 4096
 """If the state is at fault, every batch fails, and the distance stops doubling at this size."""
+MAX_TRANSIENT_EXIT_COUNT = 3
+"""So many exits of each group in one step may be due to an outage. A launcher allows six."""
 DEFERRED_ROW_INDEX = 2
 """A crash in the speculative computation of row 1 would keep row 0 from being saved."""
 
@@ -143,6 +145,17 @@ def find_replacement_distance(
     if (distance := get_remaining_pool(previous, step + 1)[1] - end_index) > MAX_PENDING_COUNT:
         return None
     return distance if has_new_batch_failed else 0
+
+
+def may_be_transient(failures: Iterable[FailedBatch], step: int) -> bool:
+    """Return whether the batches that failed in `step` may be healthy, as after an outage.
+
+    Their replacements must then pass over no more batches than the job's remaining steps consume.
+    """
+    failed = [batch for batch in failures if batch.step == step]
+    exit_counts = Counter(group for batch in failed for group in batch.groups)
+    has_persisted = max(exit_counts.values(), default=0) > MAX_TRANSIENT_EXIT_COUNT
+    return not has_persisted and all(batch.fault == "exited" for batch in failed)
 
 
 def _has_hung(suspects: Collection[FailedBatch], step: int) -> bool:
@@ -272,18 +285,25 @@ def close_final_gaps(
     can consume in the remaining steps. The `failed` batches keep their rows.
     """
     # After a hang or many failures, the first row avoids the adjacent batches, which may fail too.
-    distance = find_replacement_distance(schedule.suspects, schedule, schedule.first_step)
-    is_first_row_fixed |= distance is not None
+    if find_replacement_distance(schedule.suspects, schedule, schedule.first_step) is not None:
+        if may_be_transient(schedule.suspects, schedule.first_step):
+            # A second exit on one batch in this step would not count toward the limit of exits.
+            failed = failed.union(batch.batch_index for batch in schedule.suspects)
+        else:
+            is_first_row_fixed = True
     issued = chain(schedule.returned, *(row.values() for row in schedule.rows))
     movable = sorted(set(issued) - failed)
     position = find_batch_position(schedule, schedule.first_step)
     end_index = position.batch_count + len(position.pending_batch_indexes)
     consumed: set[int] = set()
-    for index, row in enumerate(schedule.rows[: max(0, final_step + 1 - schedule.first_step)]):
+    remaining_rows = schedule.rows[: max(0, final_step + 1 - schedule.first_step)]
+    retry_count = sum(len(failed.intersection(row.values())) for row in remaining_rows)
+    for index, row in enumerate(remaining_rows):
         end_index = max(end_index, max(row.values(), default=-1) + 1)
         batches = set(row.values()) - failed
         pending_count = bisect_left(movable, end_index) - len(consumed) - len(batches)
-        capacity = min_contributors * (final_step - schedule.first_step - index)
+        retry_count -= len(row) - len(batches)
+        capacity = min_contributors * (final_step - schedule.first_step - index) - retry_count
         if pending_count > capacity and (index or not is_first_row_fixed):
             pool = (batch for batch in movable if batch not in consumed)
             rows = tuple(

@@ -68,12 +68,18 @@ def _get_previous_schedule(state: JobState) -> Schedule:
     return create_initial_schedule(parse_batch_position(state.job.origin.batch_position))
 
 
+def _get_final_step(state: JobState, group_ids: Sequence[int], min_replicas: int) -> int:
+    final_steps = (state.groups[group_id].session.final_step for group_id in group_ids)
+    return heapq.nlargest(min_replicas, final_steps)[-1]
+
+
 def _plan_fixed_batch(
     state: JobState,
     previous: Schedule,
     step: int,
     group_ids: Sequence[int],
     admitted: Collection[int],
+    min_replicas: int,
 ) -> Schedule:
     late = (group.id for group in state.groups if group.role is Role.LATE)
     return plan_fixed_schedule(
@@ -88,6 +94,7 @@ def _plan_fixed_batch(
         failed={*state.change.batch_faults, *late},
         requeued=state.change.requeued_batches,
         unconfirmed=quarantine.list_unconfirmed_batches(state, previous),
+        final_step=_get_final_step(state, group_ids, min_replicas),
     )
 
 
@@ -113,10 +120,9 @@ def _plan_elastic_batch(
         requeued=state.change.requeued_batches,
         unconfirmed=quarantine.list_unconfirmed_batches(state, previous),
     )
-    final_steps = (state.groups[group_id].session.final_step for group_id in group_ids)
     return close_final_gaps(
         schedule,
-        heapq.nlargest(min_replicas, final_steps)[-1],
+        _get_final_step(state, group_ids, min_replicas),
         min_contributors=min(min_replicas, len(schedule.contributors)),
         failed=quarantine.list_deferred_batches(state, _get_previous_schedule(state), schedule),
         is_first_row_fixed=is_first_row_fixed,
@@ -133,20 +139,20 @@ def plan_next_schedule(
     is_adopted = state.commit is not None and state.adopted is not None
     previous, open_step = _get_previous_schedule(state), first_step + is_adopted
     blamed = quarantine.apply_faults(state, previous, open_step, len(group_ids))
-    elastic = (group_ids, admitted, (job or state.settings).min_replicas)
+    members = (group_ids, admitted, (job or state.settings).min_replicas)
     if state.settings.batch_counts:
-        schedule = _plan_fixed_batch(state, blamed, open_step, group_ids, admitted)
+        schedule = _plan_fixed_batch(state, blamed, open_step, *members)
         if interval := state.settings.audit_interval:
             audits = plan_admission_audits(previous, schedule, group_ids, admitted)
             schedule = replace(schedule, audit_interval=interval, admission_audits=audits)
     elif previous.batch_lists:  # The operator has ended the fixed global batch.
         released = release_batches(blamed, open_step)
         schedule = _plan_elastic_batch(
-            state, released, open_step, *elastic, is_first_row_fixed=False
+            state, released, open_step, *members, is_first_row_fixed=False
         )
     else:
         schedule = _plan_elastic_batch(
-            state, blamed, first_step, *elastic, is_first_row_fixed=is_adopted
+            state, blamed, first_step, *members, is_first_row_fixed=is_adopted
         )
     if schedule.first_step > first_step:
         schedule = prepend_row(schedule, get_batch_lists(previous, first_step))
