@@ -670,6 +670,20 @@ def test_break_saves_the_weight_and_the_metrics_of_its_trial(tmp_path):
     assert run_job("trials") == run_job("declared", derived_attributes=["model.total"])
 
 
+def test_break_saves_no_metric_that_its_trial_computes_from_a_reset_attribute(tmp_path, caplog):
+    (program := Program()).model.total = 0
+    with open_replica(tmp_path, program) as replica:
+        for step in replica.iter_steps(20):
+            program.model.total = 0.9 * program.model.total + 1
+            replica.backward(program.model(torch.rand(3)).sum())
+            replica.submit_gradients(metrics={"index": step.index, "total": program.model.total})
+            if step.index >= 7:
+                break
+        assert replica.wait_for_saved_step() == 7
+        assert replica.metrics == pytest.approx({"index": 7, "total": float("nan")}, nan_ok=True)
+    assert "step 7 has NaN for the metrics 'total':" in caplog.text
+
+
 def read_new_attribute(model, step):
     model.previous_flag = getattr(model, "flag", None)
     if step.index == 6:

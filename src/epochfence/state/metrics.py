@@ -41,6 +41,12 @@ def _convert_number(name: str, value: Any) -> float:
     raise ConfigurationError(f"{name}={value!r} is not one real number")
 
 
+def convert_metrics(metrics: Metrics | None) -> dict[str, float]:
+    """Return the reported values. `pack_metrics` refuses what is not a mapping."""
+    items = metrics.items() if isinstance(metrics, Mapping) else ()
+    return {k: _convert_number(f"metrics[{k!r}]", v) for k, v in items if v is not None}
+
+
 def validate_weight(weight: SupportsFloat) -> float:
     if (value := _convert_number("weight", weight)) and not MIN_WEIGHT <= value <= MAX_WEIGHT:
         raise ConfigurationError(

@@ -33,6 +33,7 @@ from epochfence.torch.checks.attribute_record import (
 from epochfence.torch.checks.module_state import ModuleStateGuard, create_refusal, describe_paths
 from epochfence.torch.checks.state_reads import ObservedStep, StateReadHook
 from epochfence.torch.checks.step_results import Summary
+from epochfence.torch.checks.trial_metrics import TrialMetrics
 from epochfence.torch.checks.variables import SavedObjects
 from epochfence.torch.parallel.rank_votes import RankVotes
 from epochfence.torch.training_state import TrainingState
@@ -105,6 +106,7 @@ class StepTrials:
         self._trial_count = self._part_index = 0
         self._results: dict[int, Summary] = {}
         """Those of the step's batches and of its submission, as far as a trial may need them."""
+        self._metrics = TrialMetrics()
         self._untested_paths: set[str] = set()
         self._substitution = ExitStack()
         self._state_reads: StateReadHook | None = None
@@ -137,6 +139,7 @@ class StepTrials:
         self._step, self._part_index = step, 0
         if self.repeated_step is None:
             self._trial = None
+            self._metrics.begin_step()
         if not self.is_in_trial:
             self.repeated_step, self._results, self._is_discarded = None, {}, is_discarded
             statuses = self._read_statuses(step.index)
@@ -214,7 +217,9 @@ class StepTrials:
     def _take_substitute(self, trial: _Trial) -> StepSubmission | None:
         """A program that has read the previous step's state may have saved it as its result."""
         if not self._end_state_reads() and trial.substitute:
-            return self._add_record(trial.substitute)
+            step_index = self._step.index if self._step else None
+            metrics = self._metrics.mask_metrics(trial.substitute.metrics, step_index)
+            return self._add_record(trial.substitute._replace(metrics=metrics))
         logger.warning(
             "step %s is not saved: the program has left its loop in a warm-up of that step, which "
             "tests %s; leave only if `not step.is_warmup`, or name the attribute in "
@@ -338,12 +343,14 @@ class StepTrials:
     def finish_step(
         self,
         contribution: dict[str, Any],
+        metrics: Metrics | None,
         weight: SupportsFloat | None,
         prepare_submission: Callable[[dict[str, Any]], StepSubmission],
     ) -> StepSubmission | None:
         """Return None if the step needs another computation before its submission."""
         if (trial := self._trial) and self.is_in_trial:
             self._record_results(contribution, weight)
+            self._metrics.record_metrics(metrics, is_trial=True)
             if trial.submission is None and self._can_substitute_trial():
                 submission = prepare_submission(contribution)._replace(weight=weight)
                 trial.substitute = _copy_submission(submission)
@@ -358,6 +365,7 @@ class StepTrials:
             raise create_refusal(lost_paths, "it is too large for a test with its initial value")
         if trial or paths or early_paths:
             self._record_results(contribution, weight)
+            self._metrics.record_metrics(metrics, is_trial=False)
         if trial:
             self._compare_results(trial)
         is_expected = self._predicts_trials and self.guard.is_trial_expected()
