@@ -8,7 +8,7 @@ import torch
 import transformers
 from frameworks.script_job import ScriptJob
 from frameworks.test_lightning_scripts import Module, fit_module
-from jobs.known_issues import check_promise, mark_known_issue
+from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
 from transformers.trainer_callback import ExportableState, TrainerCallback
 
 from epochfence.errors import ConfigurationError
@@ -104,12 +104,13 @@ class PreviousOutputCallback(lightning.Callback):
         module.scale = 1 / (1 + outputs["weight"])
 
 
-def train_scaled_module(script, callback_name, max_steps):
+def train_scaled_module(script, callback_name, max_steps, options=None):
     Curriculum.scale = 1.0
     fit_module(
         script,
         module := ScaledModule(),
         4,
+        options=options,
         callbacks=[globals()[callback_name]()],
         max_steps=max_steps,
     )
@@ -207,10 +208,13 @@ def test_resume_of_the_trainer_applies_the_change_of_an_epoch_start_once(tmp_pat
     check_resume(tmp_path, train_scaled_model, callback_name=name)
 
 
-@mark_known_issue("the assignment at a batch's end counts for one step only")
-def test_module_attribute_that_two_hooks_assign_from_the_saved_state_is_accepted(tmp_path):
-    job = ScriptJob(tmp_path, train_until_refusal)
-    (result,) = job.run_groups(callback_name="ModuleCurriculumCallback", max_steps=8)
+@parametrize_trigger("derived", ["model.scale"], [], "the later assignment counts for one step")
+def test_module_attribute_that_two_hooks_assign_from_a_saved_state_is_accepted(tmp_path, derived):
+    (result,) = ScriptJob(tmp_path, train_until_refusal).run_groups(
+        callback_name="ModuleCurriculumCallback",
+        max_steps=8,
+        options={"derived_attributes": derived},
+    )
     check_promise(result == 5.75, result)
 
 

@@ -1,6 +1,7 @@
 """An outage, as of a file system, makes all groups raise exceptions on healthy batches."""
 
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
 from scenarios.runner import ScenarioRunner
 from scenarios.test_bad_ranges import check_batches_are_contiguous
 from scenarios.test_known_omissions import get_status
@@ -62,20 +63,31 @@ def start_short_job(batches_per_step, final_step):
     return runner
 
 
-@pytest.mark.parametrize(
-    ("batches_per_step", "exception_count", "final_step"),
-    [(0, 2, 9), (0, 2, 14), (0, 2, 18), (0, 3, 14), (10, 3, 7), (10, 3, 9)],
-)
-def test_replacements_pass_over_no_more_batches_than_the_remaining_steps_consume(
-    batches_per_step, exception_count, final_step
-):
+def count_pending_batches(batches_per_step, exception_count, final_step):
     runner = start_short_job(batches_per_step, final_step)
     runner.run_script("bad-batches 0:9999 exited")
     for _ in range(exception_count):
         runner.run_script(f"start 0,1,2,3,4,5\nwait A epoch>{get_status(runner).epoch}\nsleep 0.6")
     runner.job.bad_batches.clear()
     runner.run_script(f"start 0,1,2,3,4,5\nwait A saved_step={final_step}")
-    check_batches_are_contiguous(runner)
+    used_batches = runner.job.invariants.branch.used_batches
+    return max(used_batches) + 1 - len(used_batches)
+
+
+@pytest.mark.parametrize(
+    ("batches_per_step", "exception_count", "final_step"),
+    [(0, 2, 9), (0, 2, 14), (0, 2, 18), (10, 3, 7), (10, 3, 9)],
+)
+def test_replacements_pass_over_no_more_batches_than_the_remaining_steps_consume(
+    batches_per_step, exception_count, final_step
+):
+    assert count_pending_batches(batches_per_step, exception_count, final_step) == 0
+
+
+@parametrize_trigger("exception_count", 3, 4, "the service takes them for a range of bad batches")
+def test_long_outage_before_the_last_steps_leaves_no_batch_pending(exception_count):
+    pending_count = count_pending_batches(0, exception_count, 14)
+    check_promise(pending_count == 0, pending_count)
 
 
 @pytest.mark.parametrize("batches_per_step", [0, 6])
