@@ -195,6 +195,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A DataModule's load detached its dataset](lightning-load-detached-dataset.md)
 - [A loader kept its DataModule's initial state after a resume](lightning-loader-kept-initial-state.md)
 - [A repeated start hook saw the later state of its callback](repeated-start-hook-saw-later-state.md)
+- [A repeated start hook lost a later change of its callback](repeated-start-hook-lost-later-change.md)
 - [A repeated `on_train_batch_end` assigned from a dry run's loss](repeated-batch-end-saw-dry-run-loss.md)
 - [A loader did not follow its DataModule's saved state](lightning-loader-missed-datamodule-state.md)
 - [A DataModule loaded a stale state in every step](lightning-datamodule-loaded-stale-state.md)
@@ -453,6 +454,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [An upload made forked workers block in obstore](store-client-hung-forked-workers.md)
 - [Dropping Parquet streams hung healthy groups](stream-finalizers-hung-groups.md)
 - [A `break` in a predicted trial dropped the last step](break-in-predicted-trial-dropped-step.md)
+- [A `break` saved the metrics of a trial](break-saved-trial-metrics.md)
 - [Streams with a fixed order and additive noise were refused](additive-noise-was-refused.md)
 - [A "first" buffer was spliced from several batches](list-spliced-integer-buffer.md)
 - [A DiLoCo loop ended after a stall, and kept local weights after `break`](diloco-loop-ended-early.md)
@@ -748,6 +750,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [An aggregator's fault removed the groups behind it](aggregator-fault-removed-children.md)
 - [An early or crashing range of bad batches stalled the job](bad-range-stalled-the-job.md)
 - [Repeated mass exits skipped healthy batches](mass-exits-skipped-healthy-batches.md)
+- [Distant replacements left a gap at the final step](distant-replacements-left-final-gap.md)
 - [Late heartbeats were reported as a stall](late-heartbeats-reported-as-stall.md)
 - [An epoch of one group saved a flipped bit](single-group-saves-flipped-bit.md)
 - [An error on one connection ended the service or its acceptor](connection-errors-end-listeners.md)

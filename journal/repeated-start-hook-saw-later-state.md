@@ -14,3 +14,5 @@ That also corrects a hook that only reads a counter which the batches change. Sa
 **Open.** A larger state, a hook of the module that changes a callback, and the epoch in which a job of 0.6.0 resumes still get the later state.
 
 **Tests.** `tests/frameworks/test_lightning_repeated_hooks.py`, with an expected failure for the large state.
+
+This fix had a regression, and [a later entry](repeated-start-hook-lost-later-change.md) narrows it.
