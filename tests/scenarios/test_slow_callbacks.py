@@ -57,6 +57,23 @@ def test_hung_callback_is_detected_while_the_other_group_waits_in_a_barrier():
     assert count_removals(job) == 1
 
 
+@pytest.mark.parametrize(("group_count", "min_replicas"), [(3, 2), (3, 3), (5, 3)])
+def test_hung_callbacks_are_detected_while_one_group_waits(group_count, min_replicas):
+    job, groups = start_training_job(group_count, min_replicas), range(1, group_count)
+    report_callbacks(job, groups, 0, JOB_HANG_SECONDS - 1)
+    assert count_removals(job) == 0
+    report_callbacks(job, groups, JOB_HANG_SECONDS - 1, JOB_HANG_SECONDS + 1)
+    assert count_removals(job) == len(groups)
+
+
+def test_group_that_ends_a_slow_callback_first_removes_none():
+    job = start_training_job(3, 2)
+    report_callbacks(job, range(3), 0, 60)
+    del job.heartbeat_fields[0]
+    report_callbacks(job, [1, 2], 60, 90)
+    assert count_removals(job) == 0
+
+
 def test_leader_forwards_the_callback_time_of_its_rank():
     table = create_rank_table()
     for seconds in (TIMEOUT_SECONDS, 0.0):

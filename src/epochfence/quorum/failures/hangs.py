@@ -219,11 +219,19 @@ def _get_job_hang_limit(state: JobState) -> float:
     )
 
 
-def _get_callback_seconds(state: JobState, members: list[Group]) -> dict[Group, float]:
+def _get_callback_seconds(
+    state: JobState, members: list[Group], waiting: set[int]
+) -> dict[Group, float]:
     """Return the busy times that are no evidence of a job-wide hang.
 
+    A contributor that waits has ended its callbacks, whose duration has raised the job-wide limit.
     A script's barrier is an extension, in which the other groups may wait for a hung callback.
     """
+    idle = {
+        g.id for g in members if g.id in waiting and g.session.get_busy_seconds() < LATE_SECONDS
+    }
+    if idle and idle.intersection(list_contributors(state.schedule, state.saved_step + 1)):
+        return {}
     seconds = {
         group: group.session.heartbeat.callback_seconds
         for group in members
@@ -232,9 +240,10 @@ def _get_callback_seconds(state: JobState, members: list[Group]) -> dict[Group, 
     return seconds if seconds and len(seconds) > sum(map(state.is_extended, members)) else {}
 
 
-def _remove_hung_majority(state: JobState, members: list[Group]) -> None:
+def _remove_hung_majority(state: JobState, members: list[Group], waiting: set[int]) -> None:
     """With few groups that wait, only a much longer time tells a hang from a slow job."""
-    limit, callback_seconds = _get_job_hang_limit(state), _get_callback_seconds(state, members)
+    limit = _get_job_hang_limit(state)
+    callback_seconds = _get_callback_seconds(state, members, waiting)
     shares = {
         group: (group.session.get_busy_seconds() - callback_seconds.get(group, 0.0))
         / (
@@ -312,4 +321,4 @@ def remove_hung_groups(state: JobState, members: list[Group], waiting: set[int])
         _remove_blocking_groups(state, members, waiting)
     commit_times = state.history.commit_times
     if state.now - (commit_times[-1] if commit_times else state.started_at) > LATE_SECONDS:
-        _remove_hung_majority(state, [group for group in members if group.is_member])
+        _remove_hung_majority(state, [group for group in members if group.is_member], waiting)
