@@ -6,7 +6,6 @@ change. The child exits when that socket closes.
 
 import asyncio
 import logging
-import os
 import signal
 import socket
 import subprocess
@@ -20,6 +19,7 @@ from msgspec.structs import replace
 from epochfence.aggregator.frames import Registration
 from epochfence.aggregator.node import Aggregator
 from epochfence.protocol.records import Address, Record
+from epochfence.system.import_path import create_child_environment
 from epochfence.transport.credentials import Credentials
 from epochfence.transport.handshake import Channel
 from epochfence.transport.sockets import create_listener, register_socket
@@ -81,7 +81,7 @@ class AggregatorProcess:
                     [sys.executable, "-P", "-m", __name__],
                     stdin=child_socket.fileno(),
                     stdout=subprocess.DEVNULL,
-                    env={**os.environ, "PYTHONPATH": os.pathsep.join(filter(None, sys.path))},
+                    env=create_child_environment(),
                     process_group=0,
                 )
         except OSError as error:

@@ -25,6 +25,7 @@ from epochfence.objectstore.client import (
     open_store,
 )
 from epochfence.protocol.uploads import normalize_store_url
+from epochfence.system.import_path import create_child_environment
 from epochfence.transport.sockets import register_socket
 
 ATTEMPT_COUNT = 2
@@ -54,7 +55,7 @@ class _ChildProcess:
                 [sys.executable, "-P", "-m", __name__],
                 stdin=child_socket.fileno(),
                 stdout=subprocess.DEVNULL,
-                env={**os.environ, "PYTHONPATH": os.pathsep.join(filter(None, sys.path))},
+                env=create_child_environment(),
                 process_group=0,
             )
         weakref.finalize(self, _stop_process, self._process, self.control)

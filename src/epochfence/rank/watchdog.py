@@ -20,6 +20,7 @@ from epochfence.errors import RefusedError
 from epochfence.protocol.records import Address, Record
 from epochfence.protocol.service_messages import KeepAlive, ProcessExited
 from epochfence.rank.exit_lock import ExitLock
+from epochfence.system.import_path import create_child_environment
 from epochfence.system.memory_file import create_memory_file
 from epochfence.transport.blocking import send_frame
 from epochfence.transport.handshake import Channel, prepare_handshakes
@@ -58,7 +59,7 @@ class Watchdog:
                 stdin=child_socket.fileno(),
                 stdout=subprocess.DEVNULL,
                 pass_fds=[descriptor],
-                env={**os.environ, "PYTHONPATH": os.pathsep.join(filter(None, sys.path))},
+                env=create_child_environment(),
                 process_group=0,
             )
 
