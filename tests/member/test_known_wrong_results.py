@@ -14,7 +14,7 @@ from member.test_interface import add_gradient, run_steps
 from member.test_interface import start_service as start_service
 from member.test_interface import state as state
 
-from epochfence import ConfigurationError, Replica
+from epochfence import Replica
 from epochfence.testing.memory_faults import create_writable_alias
 
 JAX_PROGRAM = """
@@ -105,16 +105,9 @@ def test_on_saved_reads_no_flipped_bit(state, monkeypatch, flipped_step):
     check_promise(values == {1: 1, 2: 2, 3: 3}, values)
 
 
-@parametrize_trigger("dtype", "=f4", ">f4", "the weighting passes the byte order to NumPy")
-def test_weighted_gradient_trains_or_is_refused_by_name(state, dtype):
-    try:
-        with Replica(state, add_gradient) as replica:
-            for _ in replica.iter_steps(1):
-                replica.submit_gradients({"gradient": np.ones(4, dtype)}, weight=2)
-    except ConfigurationError as error:
-        assert "gradient" in str(error)
-    except TypeError as error:
-        assert "byte order" in str(error)
-        check_promise(False, error)
-    else:
-        assert state["weights"][0] == 1
+@pytest.mark.parametrize("dtype", ["=f4", ">f4"])
+def test_weighted_gradient_trains_in_either_byte_order(state, dtype):
+    with Replica(state, add_gradient) as replica:
+        for _ in replica.iter_steps(1):
+            replica.submit_gradients({"gradient": np.ones(4, dtype)}, weight=2)
+    assert state["weights"][0] == 1
