@@ -59,9 +59,11 @@ class ScriptedProgram(Program):
 
 
 @pytest.mark.filterwarnings("ignore::DeprecationWarning", "ignore::FutureWarning")
-def test_model_with_a_torchscript_submodule_resumes(tmp_path):
-    ScriptedProgram().run_job(tmp_path, 2)
-    actual = ScriptedProgram().run_job(tmp_path, 4)
+def test_torchscript_submodule_is_refused_until_it_is_declared(tmp_path):
+    with pytest.raises(ConfigurationError, match=r"derived_attributes=\['model.1.\*'\]"):
+        ScriptedProgram().run_job(tmp_path, 2, derived_attributes=["model.1.training"])
+    ScriptedProgram().run_job(tmp_path, 2, derived_attributes=["model.1.*"])
+    actual = ScriptedProgram().run_job(tmp_path, 4, derived_attributes=["model.1.*"])
     torch.testing.assert_close(actual, ScriptedProgram().run_plain(4), rtol=0, atol=0)
 
 

@@ -91,6 +91,8 @@ class ModuleScanner:
     def __init__(self, model: nn.Module, saved: SavedObjects) -> None:
         modules = {strip_wrappers(n): m for n, m in model.named_modules(prefix="model")}
         self.modules = {n: m for n, m in modules.items() if isinstance(m._modules, dict)}
+        self.script_names = modules.keys() - self.modules.keys()
+        """Those of the TorchScript modules, whose attributes are outside Python's namespaces."""
         self._saved, self._packages = saved, set(map(_get_package, self.modules.values()))
         self._entries: dict[str, tuple[_Namespace, str, object]] = {}
         """By path, the namespace, the key and the initial object."""
