@@ -214,15 +214,28 @@ def leave_for_restart(runner):
 
 
 @pytest.mark.parametrize("is_down", [False, True])
-def test_restart_into_an_earlier_loop_needs_no_store(is_down):
+def test_restart_into_an_earlier_loop_waits_only_for_a_working_store(is_down):
+    """The launchers may be stopped before their programs return."""
     runner, store = start_job(options="has_launchers=true")
     store.is_down = is_down
     leave_for_restart(runner)
     runner.run_script("sleep 3")
-    assert not any(runner.job.iter_members()) and not store.seal_count
+    assert not any(runner.job.iter_members()) and bool(store.seal_count) != is_down
+    if not is_down:
+        assert_last_step_is_sealed(runner)
     for group in GROUPS:
         runner.job.members[group][0].has_exited_cleanly = False
     runner.run_script("start 0,1,2\nsave-steps A 0,1,2")
+
+
+@parametrize_trigger("is_slow", False, True, "the restart waits for a store that has not failed")
+def test_restart_into_an_earlier_loop_takes_under_a_minute(is_slow, monkeypatch):
+    runner, store = start_job(options="has_launchers=true")
+    if is_slow:
+        monkeypatch.setattr(store, "upload_stripe", lambda *_: None)
+    leave_for_restart(runner)
+    runner.run_script("sleep 59")
+    check_promise(not any(runner.job.iter_members()))
 
 
 def test_drain_during_a_restart_into_an_earlier_loop_uploads_the_last_step():

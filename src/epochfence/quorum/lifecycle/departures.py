@@ -110,9 +110,19 @@ def _drain_launcher(state: JobState, launcher_id: str | None) -> None:
             group.departure.request_drain()
 
 
+def _is_released_for_launcher(group: Group, launcher_id: str | None) -> bool:
+    """A failure would make that launcher send SIGTERM to ranks that are already exiting."""
+    is_own_group = group.session.hello and group.session.hello.launcher_id == launcher_id
+    has_left = group.run.is_launcher_stopping and group.departure.has_ended
+    return bool(launcher_id and is_own_group and has_left)
+
+
 def handle_drain(state: JobState, connection: int, command: Drain) -> None:
     group = state.groups[command.group] if 0 <= command.group < len(state.groups) else None
     was_launcher_stopping = group and group.run.is_launcher_stopping and group.departure.is_drain
+    if group and _is_released_for_launcher(group, command.launcher_id):
+        state.send_reply(connection, CommandResult(True, f"group {group.id} has already left"))
+        return
     if group:
         group.run.record_drain_command(is_from_launcher=command.launcher_id is not None)
     if group is None and not 0 <= command.group < state.group_limit:
@@ -322,7 +332,7 @@ def _find_needed_sources(state: JobState, leaving: list[Group]) -> set[Group]:
 
 
 def _is_restarting(state: JobState, group: Group) -> bool:
-    """Return whether `group` returns at once, so that its leave needs no upload and no seal."""
+    """Return whether `group` returns at once, so that it need not wait for a failing store."""
     run, departure = group.run, group.departure
     is_commanded = departure.drain_connections or departure.is_command_repeated
     is_stopped = run.is_drained_by_signal or run.is_launcher_stopping or is_commanded
@@ -346,8 +356,10 @@ def advance_departures(state: JobState) -> None:
     if can_continue and state.change.causes:
         return  # The next epoch is about to start.
     is_stored = can_continue or not any(can_store_last_step(state, g) for g in leaving)
-    is_stop = state.store.final_snapshot or not all(_is_restarting(state, g) for g in leaving)
-    is_stored = is_stored or (store_head(state) and (not is_stop or upload_last_step(state)))
+    store = state.store
+    is_failing = (store.view.error or store.upload_error) and not store.has_final_hold
+    skips_upload = is_failing and all(_is_restarting(state, group) for group in leaving)
+    is_stored = is_stored or (store_head(state) and bool(skips_upload or upload_last_step(state)))
     is_serving = not can_continue and has_readers(state)
     expected_run = math.inf if can_continue else _find_first_expected_run(state)
     waiting = {g.id for g in list_repeating_groups(state)} if _may_all_groups_close(state) else ()
