@@ -423,6 +423,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [An orderly stop left no seal](stop-left-no-seal.md)
 - [An orderly stop skipped its last upload](stop-skipped-last-upload.md)
 - [A rollback into an earlier loop waited for the store](loop-restart-waited-for-the-store.md)
+- [A stop during a loop's restart left the store unsealed](stop-during-loop-restart-was-not-uploaded.md)
 - [SIGTERM to a service in an outage of the store stalled the job](shutdown-in-an-outage-stalled-the-job.md)
 - [Another run's service took over a job](other-run-took-over-a-job.md)
 - [Closing groups did not wait for a group in an earlier stage](earlier-stage-missed-the-last-step.md)
@@ -466,6 +467,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A common seed made streams equal](common-seed-duplicated-streams.md)
 - [Short streams with noise were refused](short-noisy-streams-were-refused.md)
 - [TorchScript submodules and quantization observers crashed a job](torchscript-and-observers-crashed.md)
+- [A TorchScript submodule's attributes escaped the checks](torchscript-attributes-were-unchecked.md)
+- [An early trial refuses a `break` after a save (open)](early-trial-refuses-a-break.md)
 - [Streams that differ only by a tag shared one order](tagged-streams-shared-one-order.md)
 - [A continuing job trained on skipped batches](skipped-batches-return-in-a-chain.md)
 - [A continuing job warmed up on a skipped batch](warm-up-on-a-skipped-batch.md)
@@ -744,6 +747,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A reproducible job moved a suspect batch](reproducible-job-moved-suspect.md)
 - [A resume started without a slightly late group](resume-omitted-late-group.md)
 - [One signal drained a launcher's groups on different steps](signal-drained-groups-apart.md)
+- [A launcher killed its drained programs in their cleanup](late-drain-killed-cleanup.md)
 - [The documents contradicted each other](documents-contradicted-each-other.md)
 - [An admitted rank installed an older snapshot](admitted-rank-installed-an-older-snapshot.md)
 - [An aggregator admitted a member of another run](aggregator-admitted-other-run.md)

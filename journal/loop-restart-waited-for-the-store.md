@@ -11,3 +11,5 @@
 **Cost.** If the launchers are stopped after the release and before the programs return, the restored step is only on the disks, as in any other restart.
 
 **Tests.** `test_restart_into_an_earlier_loop_needs_no_store` and `test_drain_during_a_restart_into_an_earlier_loop_uploads_the_last_step`.
+
+The groups [now skip the upload only after an error](stop-during-loop-restart-was-not-uploaded.md) of the store.
