@@ -6,6 +6,9 @@ import numpy as np
 import pytest
 from jobs.trainer import Trainer
 
+from epochfence.protocol.records import ProgressRecord
+from epochfence.storage import RecordFile
+
 
 class InspectingTrainer(Trainer):
     last_step = 1 << 30
@@ -43,6 +46,14 @@ def test_learner_warms_up_on_a_saved_step(start_job, group_size, compile_seconds
     warmups = job.get_events("compute", is_warmup=True)
     assert sum(event.index > 1 for event in warmups) == group_size
     assert len(warmups) == group_size * (1 + 2 * len(job.all_groups))  # Two check the new job.
+
+
+def test_first_computation_is_measured_although_it_belongs_to_the_check(start_job):
+    job = start_job(compile_seconds=1)
+    job.wait_for_more_steps()
+    job.kill(leader := job.get_members(0)[0])
+    progress = RecordFile(leader.data_directory / "progress", ProgressRecord, is_read_only=True)
+    assert progress.load().first_compute_seconds >= 1
 
 
 def test_stalled_job_admits_a_learner_without_a_warmup(start_job):

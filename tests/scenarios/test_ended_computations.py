@@ -2,7 +2,12 @@
 
 import pytest
 from scenarios.scripted_job import LAYOUTS, create_report, create_value, recover_job
-from scenarios.test_busy_times import count_removals, report_busy_groups, start_training_job
+from scenarios.test_busy_times import (
+    count_removals,
+    report_busy_groups,
+    restart_group,
+    start_training_job,
+)
 
 from epochfence.protocol import service_messages as messages
 
@@ -28,6 +33,20 @@ def test_first_computation_may_end_after_the_progress_timeout():
     job.send_message(1, messages.GradientLayouts(LAYOUTS, first_compute_seconds=40))
     report_busy_groups(job, [1], 1)  # It verifies its state before it waits for the others.
     assert count_removals(job) == 0
+
+
+@pytest.mark.parametrize("is_blocked", [False, True])
+def test_slow_first_computation_of_a_check_may_precede_that_of_the_step(is_blocked):
+    job = start_training_job(3, 3)
+    restart_group(job, 1)
+    for group in (0, 2):
+        job.heartbeat_fields[group] = {"last_compute_seconds": 0.2}
+    removal_count = count_removals(job)
+    report_busy_groups(job, [1], 40)
+    report_busy_groups(job, [1], 5)
+    job.heartbeat_fields[1] = {"waiting_step": None}
+    job.run_for(30 if is_blocked else 1)
+    assert count_removals(job) - removal_count == is_blocked
 
 
 def test_reconnection_reports_no_new_computation():

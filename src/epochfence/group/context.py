@@ -127,7 +127,7 @@ class ComputeTimes:
     def record_computation(self, computed: Gather[Computed]) -> None:
         seconds = max(computed.iter_values("compute_seconds"))
         if self._first is None:
-            self._first = seconds
+            self._first = max(seconds, *computed.iter_values("check_seconds"))
         else:
             self.last_seconds = seconds
 

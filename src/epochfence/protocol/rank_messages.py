@@ -395,6 +395,8 @@ class Computed(Message, frozen=True):
     batch_digest: str = ""
     group_wait_seconds: float = 0.0
     """This part of `compute_seconds` was spent waiting for the group's other ranks."""
+    check_seconds: float = 0.0
+    """In a process's first reply, the longest earlier computation, whose check sent no Computed."""
 
 
 class StateVerified(Message, frozen=True):

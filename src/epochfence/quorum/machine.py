@@ -445,6 +445,9 @@ class QuorumMachine:
         if not group.session.record_heartbeat(heartbeat, state.now, timeout):
             return
         group.record_computation(heartbeat.last_compute_seconds, is_first=False)
+        if group.session.ended_busy_seconds and not group.session.gradient_layouts:
+            # A check's first computation reports no layout, and the step's own follows it.
+            group.record_computation(group.session.ended_busy_seconds, is_first=True)
         if heartbeat.final_step != group.session.final_step:
             group.session.set_final_step(heartbeat.final_step)
             state.request_advance()

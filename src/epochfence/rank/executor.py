@@ -77,12 +77,18 @@ class RankExecutor:
         self._machine = RankMachine(settings.rank, has_summand=bool(callbacks.compute_summand))
 
         self.group_wait_seconds = 0.0
+        self._check_seconds: float | None = 0.0
+        """`Computed.check_seconds`, or None once that is sent."""
 
         def send_measured_reply(reply: ranks.RankReply) -> None:
             if type(reply) is ranks.Reduced:
                 reply = replace(reply, send_seconds=self._collective.measure_send_seconds())
-            elif type(reply) is ranks.Computed and self.group_wait_seconds:
-                reply = replace(reply, group_wait_seconds=self.group_wait_seconds)
+            elif type(reply) is ranks.Computed:
+                if self.group_wait_seconds:
+                    reply = replace(reply, group_wait_seconds=self.group_wait_seconds)
+                if self._check_seconds:
+                    reply = replace(reply, check_seconds=self._check_seconds)
+                self._check_seconds = None
             send_reply(reply)
 
         runner = RankRunner(self._machine, self._execute_effect, send_measured_reply)
@@ -347,6 +353,8 @@ class RankExecutor:
         if command.is_warmup:  # The leader requests the comparison once it has Computed.
             self.warmup_check.finish_sample(gradients, command, seconds)
         if command.is_check:  # Only its sample is used.
+            if (earlier_seconds := self._check_seconds) is not None:
+                self._check_seconds = max(earlier_seconds, seconds)
             self._updates.withdraw_gradients(command)
             return
         if verification is None:
