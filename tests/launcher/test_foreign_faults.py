@@ -5,6 +5,7 @@ import signal
 from pathlib import Path
 
 import pytest
+from jobs.support import wait_for_result
 from launcher.commands import create_program_command, wait_for_steps
 from launcher.test_consecutive_runs import remove_flag
 from launcher.test_known_outage_stalls import create_settings
@@ -21,7 +22,9 @@ from epochfence.launcher.rendezvous import EndRound
 from epochfence.launcher.settings import RestartScope
 from epochfence.launcher.watcher import StatusWatcher
 from epochfence.protocol.pool import PoolShape
+from epochfence.protocol.records import parse_addresses
 from epochfence.protocol.status import LauncherStatus
+from epochfence.transport.client import fetch_status
 from epochfence.transport.credentials import Credentials
 
 SIBLING_RESTART = "launcher 1 of the group restarted its ranks"
@@ -138,6 +141,37 @@ def test_group_that_lacks_a_launcher_at_the_end_of_a_stage_joins_the_next(worksp
     remove_flag(workspace, "hold-open-1000000-0")
     wait_for_steps(quorum, 0)
     start_launcher(3)
+    wait_for_steps(quorum, 0, 1)
+    assert sibling.process.poll() is None
+
+
+@pytest.mark.parametrize("signalled_index", [2, 3])
+def test_signal_in_the_last_step_of_a_stage_ends_no_sibling_launcher(workspace, signalled_index):
+    _, quorum = workspace.start_service(2, "--min-replicas=1", "--heartbeat-timeout=10")
+
+    def start_launcher(index):
+        options = (f"--quorum={quorum}", "--group-size=2", "--launcher-count=4", "--standbys=0")
+        identity = (f"--launcher-index={index}", f"--data-dir=machine-{index}")
+        return workspace.start_command("run", *options, *identity, *create_command([20], [10**6]))
+
+    def is_drain_pending():
+        return fetch_status(parse_addresses(quorum)).group_details[1].is_launcher_stopping
+
+    workspace.set_flag("hold-gradient-20-1")
+    workspace.set_flag("hold-open-1000000-0")
+    launchers = [start_launcher(index) for index in range(4)]
+    signalled, sibling = launchers[signalled_index], launchers[5 - signalled_index]
+    wait_for_events(workspace, "computing", 2, index=20, group=1)
+    workspace.wait_for_event("saved", index=19, group=0)
+    signalled.process.terminate()
+    wait_for_result(is_drain_pending, "a pending drain")
+    remove_flag(workspace, "hold-gradient-20-1")
+    signalled.wait_for_exit()
+    wait_for_events(workspace, "closed", 2, group=0)
+    sibling.wait_for_matches("its ranks left an unfinished run")
+    remove_flag(workspace, "hold-open-1000000-0")
+    wait_for_steps(quorum, 0)
+    start_launcher(signalled_index)
     wait_for_steps(quorum, 0, 1)
     assert sibling.process.poll() is None
 

@@ -203,7 +203,8 @@ class Replica:
         if self._runtime is not None:
             raise RuntimeError("the Replica is already open")
         if (previous := self._program.read_state()).is_drained:
-            self._program.update_state(is_drained=False)
+            # The launcher must not take the previous loop for the last one of the program.
+            self._program.update_state(is_drained=False, is_released=True, finished_step=None)
             raise MemberReleased(f"group {self.settings.group} was drained in its previous Replica")
         stages = self._program.record_stage(self._stage)
         self._finished_step, self._unsubmitted, self._refused_gradients = NO_STEP, None, None
