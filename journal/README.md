@@ -112,6 +112,10 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Machines are a pool](machine-pool.md)
 - [An overloaded pool moved live machines](overloaded-pool-moved-machines.md)
 - [A position has a deadline for progress](pool-position-deadline.md)
+- [An exchanged machine never brought its vote back](exchanged-disk-never-returned.md)
+- [The link deadline only ever exchanged one end of a link](link-deadline-exchanged-one-end.md)
+- [The warm-up check hid the duration of the first computation](check-hid-the-first-computation.md)
+- [A signal at the end of a stage ended the healthy sibling launcher](signal-at-stage-end-ended-sibling.md)
 - [A machine that could not train kept its position](stuck-machine-kept-position.md)
 - [The pool stopped the standby with the newest log](pool-stopped-newest-log.md)
 - [Proposed replacements blocked a recovery](proposed-replacements-blocked-recovery.md)

@@ -6,9 +6,13 @@ import pytest
 from jobs.known_issues import check_promise, parametrize_trigger
 from pool.test_assignments import create_record, start_training
 from pool.test_positions import remove_group_from_view
+from scenarios.scripted_job import recover_job
+from scenarios.test_partitions import PartitionedJob
 
 from epochfence.pool import deadlines
+from epochfence.pool.machine import DISK_WAIT_SECONDS
 from epochfence.pool.view import GroupView
+from epochfence.quorum.pool_view import create_job_view
 
 STALLED_SECONDS = deadlines.STALLED_START_SECONDS
 
@@ -136,3 +140,73 @@ def test_job_at_its_minimum_gets_a_spare_within_a_minute(answers_probes):
     if answers_probes:
         assert "its group has not connected for" in pool.get_status("m1").detail
     check_promise(pool.get_positions()["s0"] == 1, pool.get_positions())
+
+
+def set_group_view(pool, group, group_view, **fields):
+    groups = {**pool.view.groups, group: group_view}
+    member_count = sum(each.is_member for each in groups.values())
+    pool.view = dataclasses.replace(pool.view, groups=groups, member_count=member_count, **fields)
+
+
+def test_both_ends_of_a_tied_link_are_exchanged_in_turn():
+    pool = start_training(group_count=2, spare_count=2, has_trained=True)
+    tied = GroupView("round", True, has_failed_links=True, tied_peers=(0,))
+    for factor, expected_holders in ((1.0, ["m0", "s0"]), (0.5, ["s1", "s0"])):
+        pool.view, pool.is_training = pool.get_view(), False
+        set_group_view(pool, 1, tied)
+        pool.run_for(factor * deadlines.LINK_SECONDS + 0.5)
+        remove_group_from_view(pool, 1 if "m0" in expected_holders else 0)
+        pool.run_for(1)
+        assert [find_holder(pool, position) for position in (0, 1)] == expected_holders
+
+
+def test_two_delays_exchange_their_common_suspect_once():
+    pool = start_training(group_count=6, spare_count=2, min_replicas=6, has_trained=True)
+    pool.view, pool.is_training = pool.get_view(), False
+    for group in (0, 1):
+        set_group_view(
+            pool, group, GroupView("round", True, has_failed_links=True, tied_peers=(2,))
+        )
+    pool.run_for(deadlines.LINK_SECONDS / 2 + 0.5)
+    assert pool.get_status("m2").position is None
+
+
+@pytest.mark.parametrize("group_count", [2, 3])
+def test_view_names_the_other_end_of_a_link_only_in_a_tie(group_count):
+    partitioned = PartitionedJob(group_count)
+    partitioned.job = recover_job(group_count, group_count)
+    partitioned.cut_links([0], range(1, group_count))
+    partitioned.sample_stall_kinds(15)
+    groups = create_job_view(partitioned.job._machine.state, None).groups
+    suspects = {index: each.tied_peers for index, each in groups.items() if each.has_failed_links}
+    assert suspects == ({1: (0,)} if group_count == 2 else {0: ()})
+
+
+@pytest.mark.parametrize(
+    ("is_connected", "wait_seconds", "expected_holder"),
+    [(True, 2 * DISK_WAIT_SECONDS, "m1"), (True, 1, "s0"), (False, 2 * DISK_WAIT_SECONDS, "s0")],
+)
+def test_exchanged_machine_returns_once_its_replacement_has_lacked_its_disk(
+    is_connected, wait_seconds, expected_holder
+):
+    pool = start_stall()
+    pool.run_for(STALLED_SECONDS + 2)
+    pool.has_fixed_launcher_ids = True
+    pool.update_report("s0", launcher_id="replacement")
+    if is_connected:
+        set_group_view(pool, 1, GroupView("replacement", False))
+    for awaits_disks, seconds in ((True, wait_seconds), (False, 0.5)):
+        pool.view = dataclasses.replace(pool.view, awaits_disks=awaits_disks)
+        pool.run_for(seconds)
+    assert pool.get_status(expected_holder).position == 1
+
+
+@parametrize_trigger("faulty_position", 3, 2, "the service knows failed links only by group")
+def test_unreachable_machine_of_a_larger_group_is_exchanged_within_a_minute(faulty_position):
+    pool = start_stall(group_size=2, spare_count=2)
+    set_group_view(pool, 1, GroupView("round", True, has_failed_links=True))
+    pool.run_for(deadlines.LINK_SECONDS + 0.5)
+    remove_group_from_view(pool, 1)  # A replacement cannot reach a faulty sibling.
+    pool.run_for(60 - deadlines.LINK_SECONDS)
+    positions = pool.get_positions()
+    check_promise(positions[f"m{faulty_position}"] is None, positions)

@@ -50,7 +50,7 @@ class ProgressDeadlines:
         """By team, its machines, the reason for its delay, and the duration of both."""
         self._stalled_seconds = 0.0
         self._replaced_positions: dict[int, list[int]] = {}
-        """By team, the positions that have got another machine since it last trained."""
+        """By team, the positions that its delays have exchanged since it last trained."""
 
     def _get_start_timeouts(self, view: JobView) -> tuple[float, float]:
         reports = [machine.report for machine in self._table.iter_present()]
@@ -62,10 +62,14 @@ class ProgressDeadlines:
 
     @staticmethod
     def _find_delay(
-        team: Sequence[Machine], view: JobView, start_timeouts: tuple[float, float]
+        first: int,
+        teams: Mapping[int, Sequence[Machine]],
+        view: JobView,
+        start_timeouts: tuple[float, float],
     ) -> _Delay | None:
-        assert team[0].position is not None
-        indexes = team[0].report.shape.get_groups(team[0].position)
+        team = teams[first]
+        shape = team[0].report.shape
+        indexes = shape.get_groups(first)
         indexes = range(indexes.start, min(indexes.stop, view.group_count))
         if not indexes or not view.closed_groups.isdisjoint(indexes):
             return None
@@ -73,8 +77,10 @@ class ProgressDeadlines:
             reason = "its launcher has not accepted its position"
             return _Delay(reason, unsettled, ASSIGNMENT_SECONDS, ASSIGNMENT_SECONDS)
         groups = [view.groups.get(index) for index in indexes]
-        if any(group and group.has_failed_links for group in groups):
-            return _Delay("its group cannot reach other groups", team, LINK_SECONDS, LINK_SECONDS)
+        if failed := [group for group in groups if group and group.has_failed_links]:
+            tied = {shape.find_position(peer, 0) for group in failed for peer in group.tied_peers}
+            ends = [machine for each in sorted({first, *tied}) for machine in teams.get(each, ())]
+            return _Delay("its group cannot reach other groups", ends, LINK_SECONDS, LINK_SECONDS)
         # Between two Replicas, a program may evaluate or save its model for any length of time.
         if any(m.report.program_phase == "closed" for m in team):
             return None
@@ -102,7 +108,9 @@ class ProgressDeadlines:
     def _is_overdue(self, first: int, machine: Machine, delay: _Delay) -> bool:
         assert machine.position is not None
         count = self._replaced_positions.get(first, []).count(machine.position)
-        factor, seconds = 1 << min(count, MAX_DOUBLING_COUNT), self._delays[first][2]
+        machine_ids, _, seconds = self._delays[first]
+        # A link's other end follows a replacement that has failed on the same link.
+        factor = (1.0 if machine.id in machine_ids else 0.5) * (1 << min(count, MAX_DOUBLING_COUNT))
         stalled_seconds = min(seconds, self._stalled_seconds)
         return seconds > factor * delay.timeout or stalled_seconds > factor * delay.stalled_timeout
 
@@ -131,9 +139,7 @@ class ProgressDeadlines:
         self._review_departures(view, elapsed_seconds)
         self._stalled_seconds = 0.0 if view.is_training else self._stalled_seconds + elapsed_seconds
         teams, timeouts = self._list_teams(), self._get_start_timeouts(view)
-        delays = {
-            f: d for f, team in teams.items() if (d := self._find_delay(team, view, timeouts))
-        }
+        delays = {f: d for f in teams if (d := self._find_delay(f, teams, view, timeouts))}
         previous, self._delays = self._delays, {}
         for first, delay in delays.items():
             key = (frozenset(machine.id for machine in teams[first]), delay.reason)
@@ -154,6 +160,8 @@ class ProgressDeadlines:
         is_common = len(delays) > max(connected_count, view.is_recovered and is_alone)
         spare_count = self._table.count_spares() if delays else 0
         for first, delay in delays.items():
+            if any(each.position is None for each in delay.suspects):
+                continue  # The delay of another team has just exchanged an end of this link.
             machine = self._select_machine(first, delay)
             seconds = self._delays[first][2]
             text = f"{delay.reason} for {seconds:.0f} s"

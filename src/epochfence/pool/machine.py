@@ -47,6 +47,8 @@ RETURN_SECONDS, RETURN_LIMIT_SECONDS = 1.5, 10.0
 """When a partition ends, members and launchers reconnect separately, and no vacancy is filled."""
 VOTE_SECONDS = 8.0
 """An empty disk displaces its group's voter, so a recovery first gets this long to use it."""
+DISK_WAIT_SECONDS = 5.0
+"""An exchanged machine returns once the same groups have lacked disks for this long."""
 FORGET_SECONDS = 3600.0
 MAX_MACHINE_COUNT = 1 << 17
 
@@ -67,6 +69,8 @@ class PoolMachine:
         self._is_cold = False
         self._votes: dict[str, tuple[int, ...]] = {}
         self._votes_began_at = -math.inf
+        self._disk_wait: tuple[frozenset[int], float] | None = None
+        """The connected groups that lack disks, and the time since which they have."""
         self._closed_since = math.inf
         """Some group has had a closed run since this time."""
         self._changes_began_at = self._changed_at = -math.inf
@@ -301,6 +305,16 @@ class PoolMachine:
         is_recent = now - self._votes_began_at < VOTE_SECONDS
         return bool(self._votes) and is_recent and not view.is_recovered
 
+    def _review_exchanges(self, view: JobView, now: float) -> None:
+        """An exchanged machine may be faulty, so it returns only if its replacement cannot help."""
+        if not view.lacks_disks:
+            self._disk_wait = None
+        elif self._disk_wait is None or self._disk_wait[0] != view.groups.keys():
+            self._disk_wait = (frozenset(view.groups), now)
+        elif now - self._disk_wait[1] > DISK_WAIT_SECONDS:
+            positions.restore_expired_machine(self._table, view)
+            self._disk_wait = None
+
     def review_pool(self, view: JobView, now: float) -> None:
         table = self._table
         self._detect_absences(view, now)
@@ -319,6 +333,7 @@ class PoolMachine:
             )
             self._trials.review_stragglers(view, now)
             positions.restore_recorded_positions(table, view, may_fill=is_open)
+            self._review_exchanges(view, now)
             self._review_votes(view, now, is_open=is_open)
             is_waiting = self._is_partition_ending(now) or self._awaits_votes(view, now)
             if may_fill := is_open and not is_waiting:

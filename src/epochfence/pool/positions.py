@@ -39,11 +39,20 @@ def _release_position(table: MachineTable, machine: Machine, successor: str) -> 
     table.set_position(machine, None)
 
 
+def _restore_position(
+    table: MachineTable, machine: Machine, position: int, holder: Machine | None
+) -> None:
+    if holder:
+        _release_position(table, holder, machine.name)
+    table.set_position(machine, position)
+    table.add_event(machine, "returns to the position on its disk")
+
+
 def _needs_recorded_disks(table: MachineTable, view: JobView) -> bool:
     """Return whether the job may be unable to continue with its present replacements."""
     if view.is_training or (shape := table.get_shape()) is None:
         return False
-    if not view.is_recovered or view.has_disputed_step or view.awaits_disks:
+    if view.lacks_disks:
         return True
     holders, newest, lost_count = table.find_holders(), table.find_newest_epochs(), 0
     for group in range(view.group_count):
@@ -108,7 +117,7 @@ def restore_recorded_positions(table: MachineTable, view: JobView, *, may_fill: 
     needs_disks = _needs_recorded_disks(table, view)
     for machine in [each for each in table.machines.values() if each.is_spare]:
         if machine.expired_at is not None:
-            continue  # It would displace its replacement.
+            continue  # Only `restore_expired_machine` lets it displace its replacement.
         candidate, shape = _describe_machine(machine), machine.report.shape
         for position in sorted(candidate.recorded_epochs, key=machine.get_recorded_epoch)[::-1]:
             holder, group = holders.get(position), shape.get_groups(position).start
@@ -120,12 +129,28 @@ def restore_recorded_positions(table: MachineTable, view: JobView, *, may_fill: 
             is_taken = has_better_holder or (not holder and (group in view.groups or not may_fill))
             is_needed = group < view.group_count and group not in view.closed_groups
             if is_needed and not is_taken and has_newest_disk(candidate, position, newest):
-                if holder:
-                    _release_position(table, holder, machine.name)
-                table.set_position(machine, position)
-                table.add_event(machine, "returns to the position on its disk")
+                _restore_position(table, machine, position, holder)
                 holders[position] = machine
                 break
+
+
+def restore_expired_machine(table: MachineTable, view: JobView) -> None:
+    """Undo the earliest exchange whose replacement has connected and lacks the newest disk.
+
+    A later exchange is likelier to have removed the faulty machine.
+    """
+    holders, newest = table.find_holders(), table.find_newest_epochs()
+    expired = (m for m in table.machines.values() if m.is_spare and m.expired_at is not None)
+    for machine in sorted(expired, key=lambda each: each.expired_at or 0.0):
+        candidate = _describe_machine(machine)
+        for position in sorted(candidate.recorded_epochs, key=machine.get_recorded_epoch)[::-1]:
+            holder = holders.get(position)
+            if not (holder and holder.find_group(view)) or holder.is_training(view):
+                continue
+            is_older = holder.get_recorded_epoch(position) < newest[position]
+            if is_older and has_newest_disk(candidate, position, newest):
+                _restore_position(table, machine, position, holder)
+                return
 
 
 def revoke_surplus_positions(table: MachineTable, view: JobView) -> None:

@@ -24,6 +24,8 @@ class GroupView:
     """It cannot reach some groups, and is likelier than they are to be the cause."""
     is_heal_idle: bool = False
     """Its heal receives no data, although a responsive group has the state."""
+    tied_peers: tuple[int, ...] = ()
+    """These other ends of its failed links are as likely to be the cause."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -62,3 +64,9 @@ class JobView:
     @property
     def is_training(self) -> bool:
         return self.is_recovered and self.member_count >= self.min_replicas
+
+    @property
+    def lacks_disks(self) -> bool:
+        """Return whether the connected groups' disks do not suffice to end the stall."""
+        is_lacking = not self.is_recovered or self.has_disputed_step or self.awaits_disks
+        return is_lacking and not self.is_training

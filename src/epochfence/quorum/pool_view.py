@@ -56,6 +56,11 @@ def create_job_view(state: JobState, standby_address: Address | None) -> JobView
             group.session.heartbeat.busy_rank if group.role is Role.HUNG else None,
             group.id in unreachable and not _is_heal_advancing(state, group),
             has_source and group.heal.transfer is not None and group.heal.idle_since is not None,
+            tuple(
+                peer
+                for peer in sorted(unreachable.get(group.id, ()))
+                if not _is_heal_advancing(state, state.groups[peer])
+            ),
         )
         for group in state.groups
         if group.session.hello and state.is_responsive(group)

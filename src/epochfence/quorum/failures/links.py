@@ -208,16 +208,24 @@ def handle_probe_result(state: JobState, group: Group, message: LinksProbed) -> 
         group.failures.record_unreachable_peers(members)
 
 
-def find_unreachable_groups(state: JobState) -> set[int]:
-    """Return one group of each link that still fails: the one with more failed links."""
+def find_unreachable_groups(state: JobState) -> dict[int, set[int]]:
+    """Return one group of each link that still fails: the one with more failed links.
+
+    Its value has the other ends that have as many failed links.
+    """
     evidence = state.suspicion.links
     candidates = {g.id for g in _list_candidates(state)} if evidence.failure_count else set()
     if len(candidates) < state.settings.min_replicas:  # Only excluded groups probe their peers.
-        return {g.id for g in state.groups if g.is_learner and g.failures.unreachable_peers}
+        return {g.id: set() for g in state.groups if g.is_learner and g.failures.unreachable_peers}
     recent = _iter_failed_links(state, state.now - HEAL_TIMEOUT_SECONDS)
     failed = {frozenset(link) for link in recent if candidates.issuperset(link)}
     counts = Counter(group for link in failed for group in link)
-    return {max(link, key=lambda group: (counts[group], group)) for link in failed}
+    unreachable: dict[int, set[int]] = {}
+    for link in failed:
+        *peers, suspect = sorted(link, key=lambda group: (counts[group], group))
+        tied_peers = (peer for peer in peers if counts[peer] == counts[suspect])
+        unreachable.setdefault(suspect, set()).update(tied_peers)
+    return unreachable
 
 
 def is_reduce_advancing(state: JobState, members: list[Group]) -> bool:
