@@ -76,10 +76,12 @@ def test_resume_on_empty_disks_lists_no_lost_checkpoint(restarts_service):
     check_promise(not lost, lost)
 
 
+@pytest.mark.parametrize("keeps_disk", [False, True])
 @pytest.mark.parametrize("restarts_service", [True, False])
-def test_service_resumes_the_upload_of_another_deployment(restarts_service):
+def test_service_resumes_the_upload_of_another_deployment(restarts_service, keeps_disk):
     runner, store = start_job(options="""retained_uploads=1 'run_id="run"'""")
     stop_job(runner)
+    old_disk = runner.job.disks[2][0].copy_disk()
     erase_machines(runner, 0, 1, 2)
     permit_next_run(runner)
     runner.run_script("""
@@ -92,6 +94,8 @@ def test_service_resumes_the_upload_of_another_deployment(restarts_service):
     stop_job(runner)
     sealed_step = store.index.uploads[-1].step
     erase_machines(runner, 0, 1, 2)
+    if keeps_disk:
+        runner.job.replace_disk(2, 0, old_disk)
     permit_next_run(runner)
     runner.run_script("kill B\n" + "kill A\nstart A" * restarts_service)
     runner.run_script("reach 0,1,2 A\nstart 0,1,2\nsleep 60")

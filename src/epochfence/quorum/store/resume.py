@@ -10,6 +10,7 @@ from epochfence.protocol.records import (
     JobRecord,
     ScheduleRevision,
     Snapshot,
+    Term,
 )
 from epochfence.protocol.uploads import Upload, UploadLocation
 from epochfence.quorum.epochs.quorums import FORCE_COMMAND, find_missing_old_quorum
@@ -179,12 +180,19 @@ def find_sealed_head(state: JobState) -> Upload | None:
     return upload if not has_quorum and have_groups_arrived(state, state.job, groups) else None
 
 
+def find_later_seal_term(state: JobState) -> Term | None:
+    """Return the term of another service that has continued the job, and has stopped in order."""
+    index = state.store.view.index
+    return index.term if index and index.is_sealed and index.term > state.term else None
+
+
 def needs_new_recovery(state: JobState) -> bool:
-    """Return whether a recovered service has lost every disk, so that only an upload is left."""
+    """Return whether only an upload is left, since all disks are lost or precede a later seal."""
     if not (_is_job_inactive(state) and find_newest_upload(state, state.epoch)):
         return False
     groups = _list_arrived_groups(state)
-    if any(map(state.is_at_head, state.groups)) or not has_no_disk(state, state.job):
+    has_data = any(map(state.is_at_head, state.groups)) or not has_no_disk(state, state.job)
+    if has_data and not find_later_seal_term(state):
         return False
     assert state.job is not None
     # Disks that have synced only the epoch's proposal would prove it again in every recovery.

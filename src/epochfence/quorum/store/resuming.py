@@ -238,4 +238,4 @@ def review_lost_disks(state: JobState) -> None:
         transfers.abort_all_transfers(state, "the job resumes from its upload")
         _start_new_id(state, upload, state.epoch)
     elif resume.needs_new_recovery(state):
-        state.store.require_term(state.term)
+        state.store.require_term(resume.find_later_seal_term(state) or state.term)
