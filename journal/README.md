@@ -604,6 +604,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A slow writer corrupted a later checkpoint](reused-open-checkpoint.md)
 - [A standby confirmed a requeue](requeue-confirmed-by-a-standby.md)
 - [A running service resumed from a deleted upload](running-service-resumed-a-deleted-upload.md)
+- [A running service stalled on the seal of another deployment](later-seal-stalled-a-running-service.md)
 - [A stall's advice was to start groups that already ran](advice-to-start-running-groups.md)
 - [A standby resumes from old disks beside a service with the current log](standby-overrode-a-current-log.md)
 - [A standby takes over with a log that a restore has abandoned](standby-revives-an-abandoned-log.md)
