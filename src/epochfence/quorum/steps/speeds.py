@@ -32,7 +32,7 @@ def sample_step(state: JobState) -> None:
         for group in state.get_members()
         if (hello := group.session.hello)
         and (steps := group.steps).batch_count
-        and steps.compute_seconds
+        and steps.compute_seconds > 0
         and not steps.is_first_computation
     }
     known = {(each.group, each.resource) for each in detector.stragglers}
