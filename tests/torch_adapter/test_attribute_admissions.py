@@ -71,6 +71,7 @@ class Process:
             submission = self.trials.finish_step(
                 self._state.collect_contribution(),
                 None,
+                None,
                 lambda arrays: StepSubmission(arrays, None, None),
             )
         if not is_warmup:
