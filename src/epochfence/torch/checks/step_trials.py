@@ -204,7 +204,7 @@ class StepTrials:
                 else "this process lacks the job's value"
             )
             self._refusal = create_unsaved_change_error(
-                f"step {self._step and self._step.index} is not saved: it reads "
+                f"step {self._step and self._step.index} is not saved: it may read "
                 f"{describe_paths(paths) or 'an attribute'} as earlier steps have left it, so its "
                 "update waits for a repetition of the step. The program has left its loop before "
                 f"that, and {consequence}. If no gradient depends on the attribute, name it in "
