@@ -44,7 +44,7 @@ def test_forked_worker_may_use_obstore_after_a_request_of_its_member(s3_server):
     subprocess.run([sys.executable, "-c", FORKING_PROGRAM, url], check=True, timeout=120)
 
 
-@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL, signal.SIGSTOP])
 def test_request_succeeds_after_a_signal_to_the_child(s3_server, number):
     store = open_isolated_store(s3_server.create_bucket(), 60)
     store.write_object("key", data := os.urandom(1 << 20))

@@ -64,6 +64,10 @@ class _ChildProcess:
     def is_usable(self) -> bool:
         return self._process.poll() is None and self._variables == _read_store_variables()
 
+    def resume_process(self) -> None:
+        """It has a process group of its own, so the SIGCONT that ends a pause may omit it."""
+        self._process.send_signal(signal.SIGCONT)
+
 
 class _RequestSender:
     """Thread-safe."""
@@ -78,6 +82,7 @@ class _RequestSender:
             if not (self._child and self._child.is_usable):
                 self._child = _ChildProcess()
             child = self._child
+            child.resume_process()
         connection, child_socket = map(register_socket, socket.socketpair())
         try:
             with connection, connection.makefile("rwb") as file:
