@@ -57,13 +57,13 @@ def run_accelerate(script):
 
 
 @pytest.mark.parametrize(
-    ("function", "callbacks", "extended"),
+    ("function", "callbacks"),
     [
-        (run_trainer, ["on_step_begin", "on_step_end"], ["on_epoch_begin", "on_epoch_end"]),
-        (run_lightning, ["on_train_batch_start", "on_train_batch_end"], []),
-        (run_accelerate, ["epilogue"], []),
+        (run_trainer, ["on_step_begin", "on_step_end", "on_epoch_begin", "on_epoch_end"]),
+        (run_lightning, ["on_train_batch_start", "on_train_batch_end"]),
+        (run_accelerate, ["epilogue"]),
     ],
 )
-def test_only_callbacks_are_exempt_from_the_job_wide_limit(tmp_path, function, callbacks, extended):
-    expected = dict.fromkeys(callbacks, "callback") | dict.fromkeys(extended, "extension")
+def test_only_callbacks_are_exempt_from_the_job_wide_limit(tmp_path, function, callbacks):
+    expected = dict.fromkeys(callbacks, "callback")
     assert ScriptJob(tmp_path, function).run_groups() == [{"forward": None, **expected}]

@@ -299,11 +299,8 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
 
     def _call_callbacks(self, event: str) -> None:
         method = getattr(self.callback_handler, event)
-        timer: AbstractContextManager[object] = nullcontext()
-        if loop := self._loop:
-            is_epoch_event = event in ("on_epoch_begin", "on_epoch_end")
-            timer = loop.extend_deadline() if is_epoch_event else loop.track_callbacks()
-        with timer, self._guard_hooks(event):
+        loop = self._loop
+        with loop.track_callbacks() if loop else nullcontext(), self._guard_hooks(event):
             self.control: TrainerControl = method(self.args, self.state, self.control)
         if loop and loop.is_undone:
             loop.wait_until_saved()
