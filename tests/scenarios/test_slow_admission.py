@@ -190,3 +190,18 @@ def test_replay_is_abandoned_only_for_a_faster_copy(killed_groups, shard_bytes, 
     deadline = job.now + 25
     job.wait_until(lambda: job.now > deadline, cluster.advance_groups)
     assert len(job.get_messages(messages.AbortTransfers, LEARNER)) == abort_count
+
+
+@pytest.mark.parametrize(("update_bytes", "abort_count"), [(1000, 1), (10, 0)])
+def test_restarted_service_compares_a_copy_with_the_reported_size(update_bytes, abort_count):
+    cluster = SlowLinkJob(4, lag=1)
+    job, cluster.advance_members = cluster.job, lambda: None
+    for _ in range(100):
+        job.acknowledge_step(value=create_value(job.next_step))
+    table, session = job._machine.state.checkpoints, job._machine.state.groups[0].session
+    table.shard_bytes, table.update_bytes = 1000, 0  # As before a term's first acknowledgement.
+    session.report = replace(session.report, update_bytes=update_bytes)
+    job.kill_groups(1, 2)
+    deadline = job.now + 25
+    job.wait_until(lambda: job.now > deadline, cluster.advance_groups)
+    assert len(job.get_messages(messages.AbortTransfers, LEARNER)) == abort_count

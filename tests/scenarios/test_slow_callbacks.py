@@ -1,6 +1,7 @@
 """A framework's callback may be slow on all groups, but it hides no other hang."""
 
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
 from scenarios.test_busy_times import (
     count_removals,
     create_rank_table,
@@ -72,6 +73,16 @@ def test_group_that_ends_a_slow_callback_first_removes_none():
     del job.heartbeat_fields[0]
     report_callbacks(job, [1, 2], 60, 90)
     assert count_removals(job) == 0
+
+
+@parametrize_trigger("hung_groups", [0], [0, 1], "a barrier looks like any other extension")
+def test_hung_callbacks_are_detected_while_a_minority_waits_in_a_barrier(hung_groups):
+    job = start_training_job(3, 2)
+    seconds = dict.fromkeys(("extension_seconds", "callback_seconds"), TIMEOUT_SECONDS)
+    for group in range(3):
+        job.heartbeat_fields[group] = {"waiting_step": None, **seconds}
+    report_callbacks(job, hung_groups, 0, JOB_HANG_SECONDS + 1)
+    check_promise(count_removals(job) == len(hung_groups))
 
 
 def test_leader_forwards_the_callback_time_of_its_rank():

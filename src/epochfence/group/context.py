@@ -174,6 +174,8 @@ class GroupContext:
         self.has_other_update = False
         """The `apply_update` of an ended stage has not reproduced the steps of a later one."""
         self.compute_times = ComputeTimes()
+        self.update_bytes = 0
+        """That of this process's last Acknowledge."""
         self.stall_reason: str | None = None
         """The service's last one."""
         self.session: int | None = None

@@ -283,6 +283,7 @@ class ServiceSession:
             rank_epoch_number=max(join.description.epoch_number for join in joins),
             has_empty_rank=any(join.description.job_id is None for join in joins),
             has_old_rank=self._has_old_rank(),
+            update_bytes=context.update_bytes,
             learner_checksums=(
                 role.get_checksums() if isinstance(role, HealDriver) and not is_broken else ()
             ),

@@ -718,10 +718,11 @@ class StepDriver:
             self._context.progress.first_compute_seconds, self._context.compute_times.first_seconds
         )
         self._context.persist_record(ProgressRecord(self.commit, acknowledgement, first_seconds))
+        self._context.update_bytes = max(applied.iter_values("update_bytes"))
         self._report_outcome(
             Acknowledge(
                 acknowledgement,
-                max(applied.iter_values("update_bytes")),
+                self._context.update_bytes,
                 seconds,
                 slowest_rank,
                 max(applied.iter_values("sync_seconds")),

@@ -148,6 +148,8 @@ class Report(Message, frozen=True):
     """These are by rank."""
     has_old_rank: bool = False
     """A rank's disk ends before the stripe that it synced for `progress.acknowledgement`."""
+    update_bytes: int = 0
+    """That of this process's last Acknowledge, or 0."""
 
 
 class Vote(Message, frozen=True):

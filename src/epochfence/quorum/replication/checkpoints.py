@@ -45,10 +45,16 @@ def list_possible_writers(state: JobState) -> list[Group]:
     return [group for group in get_head_holders(state) if group.id < state.settings.group_count]
 
 
+def get_update_bytes(state: JobState) -> int:
+    """Return at least 1. A service that starts during a stall receives no acknowledgement."""
+    reports = filter(None, (group.session.report for group in state.groups))
+    return state.checkpoints.update_bytes or max([1, *(each.update_bytes for each in reports)])
+
+
 def _get_steps_per_shard(state: JobState) -> float:
     """Return the number of updates that are as large as one shard."""
     return min(
-        state.checkpoints.shard_bytes / max(1, state.checkpoints.update_bytes),
+        state.checkpoints.shard_bytes / get_update_bytes(state),
         state.settings.checkpoint_interval,
     )
 

@@ -277,11 +277,11 @@ def _is_copy_faster(state: JobState, group: Group) -> bool:
     lag_steps = state.saved_step - heal.progress_marker[1]
     return (
         lag_steps * update_seconds > MAX_STALLED_REPLAY_SECONDS
-        and lag_steps * max(1, table.update_bytes) > REPLAY_COPY_RATIO * table.shard_bytes
         and state.head.snapshot not in (heal.snapshot, heal.failed_snapshot)
         and state.commit is not None
         and not state.history.rollback
         and is_below_minimum(state)
+        and lag_steps * checkpoints.get_update_bytes(state) > REPLAY_COPY_RATIO * table.shard_bytes
         and bool(checkpoints.get_head_holders(state))
     )
 
