@@ -196,6 +196,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Lightning's transfer hooks were refused as start hooks](lightning-transfer-hook-refused.md)
 - [A schedule-free optimizer's first evaluation ended a framework's job](schedule-free-evaluation-refused.md)
 - [A slow callback got all groups restarted as hung](slow-callback-hung-all-groups.md)
+- [Hung callbacks stalled a job for an hour](hung-callbacks-were-undetected.md)
 - [A DataModule's load detached its dataset](lightning-load-detached-dataset.md)
 - [A loader kept its DataModule's initial state after a resume](lightning-loader-kept-initial-state.md)
 - [A repeated start hook saw the later state of its callback](repeated-start-hook-saw-later-state.md)
@@ -457,6 +458,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [`verify` reported a stream's cursors as undeclared state](verify-compared-stream-cursors.md)
 - [`OrthoGrad` was refused unless its parameters were sorted](wrapper-state-order-refused.md)
 - [An upload made forked workers block in obstore](store-client-hung-forked-workers.md)
+- [Entries of `sys.path` broke a member's child processes](sys-path-broke-child-processes.md)
+- [A stopped upload child blocked all uploads](stopped-upload-child-blocked-uploads.md)
 - [Dropping Parquet streams hung healthy groups](stream-finalizers-hung-groups.md)
 - [A `break` in a predicted trial dropped the last step](break-in-predicted-trial-dropped-step.md)
 - [A `break` saved the metrics of a trial](break-saved-trial-metrics.md)
@@ -711,6 +714,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A killed group was shown as finished](killed-group-shown-as-finished.md)
 - [A learner that was slower than the job was never admitted](slow-learner-never-admitted.md)
 - [A stalled job waited minutes for a learner's replay](stalled-job-waited-for-a-replay.md)
+- [A restarted service let a stalled job wait for a replay](restarted-service-waited-for-a-replay.md)
 - [Hangs and waits that stay open](hangs-that-stay-open.md)
 - [A stalled job waits minutes for a learner's replay](stalled-job-waits-for-a-replay.md)
 - [A link that lost large packets stalled a healthy majority](lost-directive-stalled-a-majority.md)

@@ -12,7 +12,7 @@
 |---|---|
 | `extend_deadline` around every callback | One group that hangs in a logger would block the job for an hour, instead of being late after 3 s. |
 | A public `extend_deadline` for callbacks | Unchanged programs would still be killed. |
-| Exempt the callbacks only from the job-wide limit | Chosen for the hooks of a step. The Trainer's epoch hooks get `extend_deadline`, as Lightning's have. |
+| Exempt the callbacks only from the job-wide limit | Chosen. The Trainer's epoch hooks first got `extend_deadline`, which [hid a hang](hung-callbacks-were-undetected.md). |
 
 **Fix.** `FrameworkLoop.track_callbacks` sets the heartbeats' `callback_seconds` to `evaluation_timeout` plus the step's finished callbacks, and afterwards to only the latter.
 `_remove_hung_majority` subtracts it. It does not if as many groups are extended, since they may wait in a script's barrier for a hung main process.
