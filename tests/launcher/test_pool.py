@@ -336,3 +336,16 @@ def test_launcher_stays_if_its_group_is_evicted_repeatedly_before_step_0(workspa
         stopped.process.terminate()
         stopped.wait_for_exit()
     assert sibling.process.poll() is None
+
+
+def test_spare_replaces_a_machine_whose_drained_group_stalls_the_job(workspace):
+    _, quorum = workspace.start_service(4, "--min-replicas=4", "--heartbeat-timeout=10")
+    pool = Pool(workspace, quorum, 1, "--members-per-machine=2")
+    for name in range(3):
+        pool.start_machine(name)
+    wait_for_steps(quorum, *range(4))
+    drained, spare = pool.find_name(1), pool.find_name(None)
+    pool.run_command("drain", 3, "--force")
+    assert pool.wait_for_state(spare, "training").position == 1
+    wait_for_steps(quorum, *range(4))
+    pool.wait_for_state(drained, "spare")

@@ -210,3 +210,14 @@ def test_unreachable_machine_of_a_larger_group_is_exchanged_within_a_minute(faul
     pool.run_for(60 - deadlines.LINK_SECONDS)
     positions = pool.get_positions()
     check_promise(positions[f"m{faulty_position}"] is None, positions)
+
+
+@pytest.mark.parametrize(("min_replicas", "spare_count"), [(4, 1), (3, 1), (4, 0)])
+def test_partly_drained_machine_is_exchanged_only_in_a_stall_with_a_spare(
+    min_replicas, spare_count
+):
+    pool = start_training(min_replicas=min_replicas, spare_count=spare_count, has_trained=True)
+    remove_group_from_view(pool, 1)
+    pool.update_report("m1", program_phase="drained")
+    pool.run_for(deadlines.DRAINED_SECONDS + 2)
+    assert find_holder(pool, 1) == ("s0" if (min_replicas, spare_count) == (4, 1) else "m1")

@@ -15,6 +15,8 @@ from epochfence.pool.view import JobView
 ASSIGNMENT_SECONDS = 40.0
 """A launcher without training members has this long to sync a new position."""
 LINK_SECONDS = 30.0
+DRAINED_SECONDS = 10.0
+"""A stalled job waits this long for a machine that has both drained and running groups."""
 STALLED_START_SECONDS = 120.0
 """A start may take at least this long while a job that has been training waits for it."""
 START_SECONDS = 300.0
@@ -76,13 +78,17 @@ class ProgressDeadlines:
         if unsettled := [machine for machine in team if not machine.is_settled]:
             reason = "its launcher has not accepted its position"
             return _Delay(reason, unsettled, ASSIGNMENT_SECONDS, ASSIGNMENT_SECONDS)
+        # The stall refuses the other groups' drains. Unlike a forced one, this keeps their disks.
+        if team[0].report.program_phase == "drained" and view.is_recovered and not view.is_training:
+            reason = "the stalled job has lacked its drained group"
+            return _Delay(reason, team, DRAINED_SECONDS, DRAINED_SECONDS)
         groups = [view.groups.get(index) for index in indexes]
         if failed := [group for group in groups if group and group.has_failed_links]:
             tied = {shape.find_position(peer, 0) for group in failed for peer in group.tied_peers}
             ends = [machine for each in sorted({first, *tied}) for machine in teams.get(each, ())]
             return _Delay("its group cannot reach other groups", ends, LINK_SECONDS, LINK_SECONDS)
         # Between two Replicas, a program may evaluate or save its model for any length of time.
-        if any(m.report.program_phase == "closed" for m in team):
+        if any(m.report.program_phase in ("closed", "drained") for m in team):
             return None
         if not all(groups):
             starting = [m for m in team if m.report.program_phase == "starting"]

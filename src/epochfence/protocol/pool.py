@@ -14,7 +14,7 @@ EpochKey = tuple[int, int]
 NO_EPOCH: EpochKey = (0, 0)
 
 CordonKind = Literal["operator", "health_check", "crashes", "straggler", "audit"]
-ProgramPhase = Literal["starting", "open", "closed"]
+ProgramPhase = Literal["starting", "open", "closed", "drained"]
 MachineState = Literal["training", "starting", "waiting", "leaving", "spare", "cordoned", "absent"]
 
 
@@ -97,7 +97,10 @@ class MachineReport(Message, frozen=True):
     is_resuming: bool = False
     """This launcher has started on a stored job, less than the time of a cold start ago."""
     program_phase: ProgramPhase = "starting"
-    """It is `closed` if a program has closed its Replica, and `open` if all have an open one."""
+    """It is `closed` if a program has closed its Replica, and `open` if all have an open one.
+
+    It is `drained` if a drain has ended a group, and the machine's other groups still run.
+    """
     start_seconds: float | None = None
     """This is the longest time from a start of its programs until their group had connected."""
 

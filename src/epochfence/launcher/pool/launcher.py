@@ -161,6 +161,8 @@ class PoolLauncher(Launcher):
     def _get_program_phase(self) -> ProgramPhase:
         active = self._find_active_groups()
         phases = {group.get_program_phase() for group in active}
+        if self._has_drained_group() and phases and "closed" not in phases and not self._signals:
+            return "drained"
         if "closed" in phases or len(active) < len(self._groups):
             return "closed"
         if not active and self._watcher.is_job_finished:  # It starts its groups in the next run.
@@ -303,12 +305,14 @@ class PoolLauncher(Launcher):
             await asyncio.to_thread(self._delete_obsolete_stripes, *assignment.retention)
             self._cleaned_at = time.monotonic()
 
+    def _has_drained_group(self) -> bool:
+        is_drained = any(group.is_drained and task.done() for group, task in self._groups.items())
+        return is_drained and not self._watcher.is_job_finished
+
     def _drain_remaining_groups(self) -> None:
         """A spare takes only a whole position, so the drain of one group extends to the others."""
-        active = self._find_active_groups()
-        has_drained_group = any(g.is_drained and g not in active for g in self._groups)
-        if has_drained_group and not self._watcher.is_job_finished:
-            for group in (each for each in active if each not in self._drains):
+        if self._has_drained_group():
+            for group in (each for each in self._find_active_groups() if each not in self._drains):
                 self._drains[group] = self._start_task(group.request_drain())
 
     async def _follow_pool(self) -> None:
