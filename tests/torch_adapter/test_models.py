@@ -7,6 +7,7 @@ import sys
 
 import pytest
 import torch
+from jobs.known_issues import BrokenPromiseError, mark_known_issue
 from torch import nn, optim
 from torch_adapter.local_member import LocalMember, assert_plain_equivalence
 from torch_adapter.test_differential import Program
@@ -64,6 +65,18 @@ def test_torchscript_submodule_is_refused_until_it_is_declared(tmp_path):
         ScriptedProgram().run_job(tmp_path, 2, derived_attributes=["model.1.training"])
     ScriptedProgram().run_job(tmp_path, 2, derived_attributes=["model.1.*"])
     actual = ScriptedProgram().run_job(tmp_path, 4, derived_attributes=["model.1.*"])
+    torch.testing.assert_close(actual, ScriptedProgram().run_plain(4), rtol=0, atol=0)
+
+
+@mark_known_issue("no check sees the attributes of a TorchScript module")
+@pytest.mark.filterwarnings("ignore::DeprecationWarning", "ignore::FutureWarning")
+def test_model_with_a_torchscript_submodule_resumes(tmp_path):
+    try:
+        ScriptedProgram().run_job(tmp_path, 2)
+    except ConfigurationError as error:
+        assert "TorchScript hides the attributes" in str(error)
+        raise BrokenPromiseError(error) from error
+    actual = ScriptedProgram().run_job(tmp_path, 4)
     torch.testing.assert_close(actual, ScriptedProgram().run_plain(4), rtol=0, atol=0)
 
 
