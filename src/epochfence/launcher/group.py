@@ -786,8 +786,8 @@ class GroupSupervisor:
                     return f"rank {hung_rank} was still in a step --silence-timeout after its drain"
             if not self._withholds_vote:
                 voting_at = time.monotonic()
-            elif time.monotonic() - voting_at > silence_timeout:
-                return f"it lacked a rank for {silence_timeout:g} s, while no service was active"
+            elif time.monotonic() - voting_at > silence_timeout and self._is_vote_needed:
+                return f"it lacked a rank for {silence_timeout:g} s, while the job needed its vote"
             if fault := await self._find_start_hang():
                 return fault
             if time.monotonic() > warn_at:
@@ -805,10 +805,19 @@ class GroupSupervisor:
             await asyncio.wait(running, timeout=CHECK_SECONDS, return_when=asyncio.FIRST_COMPLETED)
 
     @property
+    def _is_vote_needed(self) -> bool:
+        status = self._watcher.status if self._watcher.has_recent_status else None
+        return status is None or status.stall_kind in ("recovering", "unconfirmed_epoch")
+
+    @property
     def _withholds_vote(self) -> bool:
-        """An incomplete group's leader sends no vote, which a standby may need to take over."""
-        if self.rendezvous is None or self._watcher.has_recent_status or self._is_finished:
+        """An incomplete group's leader sends no vote, which a takeover or an epoch may need."""
+        if self.rendezvous is None or self._is_finished:
             return False
+        if self._watcher.has_recent_status:
+            # A sibling whose launcher is connected may only be slow, as between two stages.
+            is_sibling_lost = self.rendezvous.has_missing_launcher
+            return is_sibling_lost and self.is_in_loop and self.is_waiting_for_peers
         return any(each.has_lost_rank and each.is_open for each in self._read_programs())
 
     async def _find_start_hang(self) -> str | None:

@@ -33,6 +33,8 @@ RECONNECT_SECONDS = 0.3
 RECONNECT_SPREAD_SECONDS_PER_GROUP = 0.05
 RECONNECT_SPREAD_SECONDS_PER_LAUNCHER = 0.005
 MAX_RECONNECT_SPREAD_SECONDS = 5.0
+KEEPALIVE_PROBE_COUNT = 2
+"""The server closes the connection of a lost machine after this many unanswered TCP probes."""
 
 
 class LauncherState(Message, frozen=True):
@@ -82,7 +84,14 @@ class FinishRound(Message, frozen=True):
     round_id: int
 
 
-ServerMessage = StartRound | EndRound | FinishRound | Refusal
+class RoundConnectivity(Message, frozen=True):
+    """Tells launcher 0 whether the server lacks a launcher of its round, which may return."""
+
+    round_id: int
+    has_missing_launcher: bool
+
+
+ServerMessage = StartRound | EndRound | FinishRound | RoundConnectivity | Refusal
 
 
 @dataclass
@@ -133,6 +142,17 @@ class _Group:
         self.peers: dict[int, _Peer] = {}
         self._ready_indexes: set[int] = set()
         self._rounds: dict[int, _Round] = {}
+        self._notified_leader: _Peer | None = None
+        """Launcher 0, if its last RoundConnectivity had `has_missing_launcher`."""
+
+    def report_connectivity(self) -> None:
+        leader = self.peers.get(0)
+        if leader is None or (round_id := leader.state.round_id) is None:
+            return
+        is_missing = len(self._rounds[round_id].indexes) < self.count
+        if is_missing != (leader is self._notified_leader):
+            self._notified_leader = leader if is_missing else None
+            leader.connection.send_message(RoundConnectivity(round_id, is_missing))
 
     def remove_peer(self, index: int) -> None:
         self._ready_indexes.discard(index)
@@ -192,6 +212,7 @@ class RendezvousServer:
         connection: Connection[LauncherState] = Connection(
             LauncherState, *self._create_handlers(lambda: connection)
         )
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, KEEPALIVE_PROBE_COUNT)
         await connection.attach_client(enable_keepalive(client))
 
     def attach_tunnel(self, tunnel: Tunnel[LauncherState]) -> None:
@@ -212,6 +233,7 @@ class RendezvousServer:
                 group = self._groups[state.group]
                 if (peer := group.peers.get(state.index)) and peer.connection is get_link():
                     group.remove_peer(state.index)
+                    group.report_connectivity()
 
         return handle_state, handle_close
 
@@ -243,6 +265,7 @@ class RendezvousServer:
             if replaced is arrival:
                 return
         group.record_peer(arrival)
+        group.report_connectivity()
 
 
 class RendezvousClient:
@@ -255,6 +278,8 @@ class RendezvousClient:
         self.round_end: EndRound | None = None
         self.has_stopped_sibling = False
         """A launcher of the round has announced its stop, as for a move or a signal."""
+        self.has_missing_launcher = False
+        """Of launcher 0: the server has no connection to another launcher of the round."""
         self.is_last_round = False
         self._started_at = time.clock_gettime(time.CLOCK_BOOTTIME)
 
@@ -303,6 +328,7 @@ class RendezvousClient:
         except (OSError, RefusedError) as error:
             logger.debug("no rendezvous at %s: %r", locator.address, error)
         finally:
+            self.has_missing_launcher = False
             connection.close()
 
     def _handle_message(self, message: ServerMessage) -> None:
@@ -318,11 +344,13 @@ class RendezvousClient:
                     self.round_end = message
             case FinishRound() if message.round_id == self._state.round_id:
                 self.is_last_round = True
+            case RoundConnectivity() if message.round_id == self._state.round_id:
+                self.has_missing_launcher = message.has_missing_launcher
             case Refusal():
                 self._refusal = message
 
     def _report_state(self, state: LauncherState) -> None:
-        self._state = state
+        self._state, self.has_missing_launcher = state, False  # The server repeats a True.
         if self._connection:
             self._connection.send_message(state)
 
