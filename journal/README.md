@@ -666,6 +666,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A disk that hung for 80 s ended its launcher](hung-disk-ended-its-launcher.md)
 - [A rebooted launcher counted as a refusal](rebooted-launcher-counted-as-refused.md)
 - [A running group that lacked a rank did not vote](incomplete-running-group-did-not-vote.md)
+- [A group that lost a machine between two stages did not vote](incomplete-group-between-stages.md)
 - [A spare started a position that was revoked](spare-started-revoked-position.md)
 - [Errors of the status that stay open](status-errors-that-stay-open.md)
 - [One group saves a stuck bit](single-group-saves-a-stuck-bit.md)
