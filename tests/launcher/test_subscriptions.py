@@ -66,6 +66,33 @@ def test_change_of_the_peers_reaches_a_launcher_at_once():
     assert list(due) == [1] and not due[1].peers.is_running
 
 
+@pytest.mark.parametrize(
+    ("events", "expected"),
+    [
+        ([{0: "absent"}, {1: "finished"}], True),
+        ([{0: "silent"}, {1: "finished"}, {0: "absent"}], True),
+        ([{0: "absent"}, ProgramReport()], True),
+        ([{0: "finished"}, {1: "silent"}], False),
+        ([{0: "finished", 1: "absent"}], False),
+        ([ProgramReport(), {0: "absent"}], False),
+        ([{0: "absent"}, None], False),
+    ],
+)
+def test_status_tells_a_stop_from_an_outage(events, expected):
+    """An event is a change of group states, a launcher's report, or None for its disconnect."""
+    subscriptions, status = Subscriptions(), create_status(1)
+    subscriptions.record_report(1, ProgramReport((0, 0), True))
+    subscriptions.renew_subscription(0, (), status, 0)
+    for event in events:
+        if isinstance(event, dict):
+            groups = [replace(g, state=event.get(g.group, g.state)) for g in status.group_details]
+            status = replace(status, group_details=groups)
+        else:
+            subscriptions.record_report(1, event)
+        message = subscriptions.renew_subscription(0, (), status, 0)
+    assert message.is_last_departure_planned == expected
+
+
 def test_group_of_a_frozen_launcher_is_not_expected_after_a_minute():
     subscriptions, status = Subscriptions(), create_status(1, hung_group=2)
     subscriptions.record_report(0, ProgramReport((0, 0), True, expected_groups=((2, 0),)))

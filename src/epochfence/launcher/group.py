@@ -59,6 +59,8 @@ OWN_DRAIN_SECONDS = 0.5
 INCOMPLETE_GROUP_SECONDS = 3.0
 """Ranks that wait for a drained rank get SIGTERM after this time, which exceeds their own drain."""
 UNCAUGHT_EXCEPTION_EXIT_CODE = 1
+SIGTERM_EXIT_CODES = frozenset({-signal.SIGTERM, 128 + signal.SIGTERM})
+"""A shell that wraps the program exits with the second."""
 DUPLICATE_RETRY_SECONDS = 5.0
 DRAIN_RETRY_SECONDS = 2.0
 NO_REPLICA_WARNING_SECONDS = 60.0
@@ -95,7 +97,7 @@ class GroupSupervisor:
         self.group = assignment.group
         self.failures, self._starts = FailureHistory(), StartMonitor()
         self.local_failures = FailureHistory()
-        """In a pool, this omits the failures that another machine has caused."""
+        """This omits a signal's drain, and in a pool all failures that another machine caused."""
         self.crash_count, self.crash_cause, self.crashed_at = 0, "", 0.0
         """These cover the failures that began on this machine."""
         self.start_seconds: float | None = None
@@ -126,7 +128,9 @@ class GroupSupervisor:
         self._start_id = ""
         self._is_stopping = self._has_missed_end = False
         self._program_files = {rank: ProgramFile() for rank in ranks}
-        self._has_successful_rank = False
+        self._has_successful_rank = self._has_terminated_rank = False
+        self.is_awaiting_signalled_sibling = False
+        """It has started no ranks since a SIGTERM to another launcher's rank drained the group."""
         self.is_outcome_pending = False
         """Its ranks have exited, and their output or the job's status is still awaited."""
         self.has_raised = False
@@ -321,6 +325,8 @@ class GroupSupervisor:
         status, programs = self._watcher.status, self._read_programs()
         if not (self.rendezvous and status and self.group in status.signalled_groups):
             return False
+        if self._has_terminated_rank:  # The signal arrived after its Replica had closed.
+            return False
         # A wrapper may hide the files.
         return not any(each.is_signalled or each == ProgramState() for each in programs)
 
@@ -429,9 +435,18 @@ class GroupSupervisor:
             self.failures.record_eviction(text)
             return DUPLICATE_RETRY_SECONDS
         failure = (text, run_seconds, self._watcher.saved_step, kind)
-        if has_crashed or kind is not FailureKind.OTHER or not self._may_blame_sibling(cause):
+        is_signalled = self._is_drain_confirmed and self._has_signalled_sibling
+        self.is_awaiting_signalled_sibling = is_signalled and not has_crashed
+        is_foreign = is_signalled or self._was_drained_by_sibling or self._may_blame_sibling(cause)
+        if has_crashed or kind is not FailureKind.OTHER or not is_foreign:
             self.local_failures.record_failure(*failure)
         return self.failures.record_failure(*failure)
+
+    @property
+    def _was_drained_by_sibling(self) -> bool:
+        """Another launcher of the group has stopped, and the service has released these ranks."""
+        has_stopped_sibling = self.rendezvous is not None and self.rendezvous.has_stopped_sibling
+        return has_stopped_sibling and all(each.is_released for each in self._read_programs())
 
     def _may_blame_sibling(self, cause: str) -> bool:
         """A pool replaces a faulty machine, for which the group's other launchers must wait.
@@ -454,7 +469,7 @@ class GroupSupervisor:
     def _record_opening(self) -> None:
         if self._needs_replica:
             programs = self._read_programs()
-            has_opened = any(each.is_open or each.closed_replica_count for each in programs)
+            has_opened = any(p.is_open or p.closed_replica_count or p.is_released for p in programs)
             self._needs_replica = not (has_opened or self.has_opened_replica)
 
     def _lacks_replica(self) -> bool:
@@ -616,6 +631,7 @@ class GroupSupervisor:
         self.health = HealthMonitor(self._settings.silence_timeout)
         self.replicas = ReplicaMonitor()
         self._raising_rank, self._has_left, self._has_missed_end = None, False, False
+        self._has_terminated_rank = False
         if self.rendezvous:  # The start may fail before it joins the next round.
             self.rendezvous.round_end = None
         for file in self._program_files.values():
@@ -624,6 +640,7 @@ class GroupSupervisor:
             try:
                 await self._wait_for_killed_ranks()
                 master = await self._agree_on_master(stack)
+                self.is_awaiting_signalled_sibling = False
                 self._start_id = self._create_start_id()
                 for rank in self._assignment.ranks:
                     self._processes[rank] = await self._start_rank(rank, master, stack)
@@ -637,6 +654,7 @@ class GroupSupervisor:
             finally:
                 codes = {p.exited.result() for p in self._processes.values() if p.exited.done()}
                 self._has_successful_rank, self.is_outcome_pending = 0 in codes, True
+                self._has_terminated_rank = not SIGTERM_EXIT_CODES.isdisjoint(codes)
                 programs = self._read_programs()
                 has_left = any(each.has_left for each in programs)
                 self._has_missed_end = not has_left and any(p.has_missed_run_end for p in programs)

@@ -126,6 +126,7 @@ class Launcher:
             self._is_exiting = True
             with self._files:
                 await self._stop_groups()
+                self._watcher.report_programs(ProgramReport())  # A mere disconnect is an outage.
                 await cancel_tasks(self._background)
             while has_pending_output() and not self._signals:
                 await asyncio.sleep(CHECK_SECONDS)
@@ -628,6 +629,7 @@ class Launcher:
         if watcher.is_job_finished:
             self._cancel_late_groups(active)
             return False
+        self._cancel_groups_of_drained_job(active)
         self._check_rendezvous(active)
         self._check_run_start(active)
         if reason := self._find_crash_loop(active):
@@ -657,6 +659,18 @@ class Launcher:
             is_restarted = group.failures.total_count and not group.health.has_connected
             if is_overdue and is_restarted and cancel_task(self._groups[group]):
                 logger.info("group %d: stopping, since another of its ranks has left", group.group)
+
+    def _cancel_groups_of_drained_job(self, active: list[GroupSupervisor]) -> None:
+        """If all members get SIGTERM, a rank may have exited with its group before its own signal.
+
+        A pool replaces the signalled machines. In a job of one group, one signal drains all groups.
+        """
+        group_count = self._get_status().group_count
+        if self._settings.pool or not 1 < group_count <= self._watcher.peers.drained_group_count:
+            return
+        for group in active:
+            if group.is_awaiting_signalled_sibling and cancel_task(self._groups[group]):
+                logger.info("group %d: stopping, since all groups are drained", group.group)
 
     def _cancel_late_groups(self, active: list[GroupSupervisor]) -> None:
         """Stop the programs that have not opened a Replica by the end of the run.
@@ -793,8 +807,9 @@ class Launcher:
         has_ended = status.run_number < status.ended_run_count
         has_failed = self._find_groups(Outcome.ABANDONED) or self._find_resumable_groups()
         are_all_drained = watcher.peers.drained_group_count >= status.group_count
+        is_stopped = are_all_drained or status.is_last_departure_planned
         is_any_lost = not watcher.get_all_states().isdisjoint({"absent", "silent"})
-        return is_any_lost and not (has_ended or has_failed or are_all_drained)
+        return is_any_lost and not (has_ended or has_failed or is_stopped)
 
     async def _serve_other_launchers(self) -> None:
         """Keep the service until the other groups are gone and their launchers have seen that.

@@ -263,7 +263,7 @@ class LauncherStatus(Message, frozen=True, rename={
     "is_resuming": "u", "is_uploading": "up", "launcher_count": "lc",
     "sealed_url": "us", "last_step": "ls", "has_store": "hs",
     "earlier_group_counts": "h", "aggregator": "v", "parent_job_id": "pj",
-    "signalled_groups": "sg",
+    "signalled_groups": "sg", "is_last_departure_planned": "dp",
 }):  # fmt: skip
     """The part of a Status that concerns one launcher. Thousands get it, so its keys are short."""
 
@@ -305,6 +305,8 @@ class LauncherStatus(Message, frozen=True, rename={
     parent_job_id: str | None = None
     signalled_groups: tuple[int, ...] = ()
     """The groups with `is_drained_by_signal`."""
+    is_last_departure_planned: bool = False
+    """No group was lost since a group last left in order, or a launcher ended its programs."""
 
 
 def get_refresh_seconds(group_count: int, launcher_count: int = 0) -> float:

@@ -20,6 +20,7 @@ MAX_UNSETTLED_REFRESH_SECONDS = 2.0
 """A launcher times the states of its groups, unless they are in SETTLED_STATES."""
 MAX_UNSETTLED_REFRESHES_PER_SECOND = 4000
 SETTLED_STATES = frozenset({"training", "spare", "healing", "backoff"})
+DEPARTED_STATES = frozenset({"absent", "silent", "finished"})
 ANSWER_TIMEOUT_SECONDS = 30.0
 """The report of a launcher that owes an answer for this long is dropped, since it has frozen."""
 
@@ -48,6 +49,7 @@ class Subscriptions:
         self._previous_peers: dict[tuple[tuple[int, int], bool], PeerPrograms] = {}
         """These are the last ones that were computed."""
         self._states: dict[int, GroupState] = {}
+        self._is_last_departure_planned = False
         self._job_key: tuple[object, ...] = ()
         self._changed_groups: set[int] = set()
         self._is_job_changed = False
@@ -55,8 +57,10 @@ class Subscriptions:
 
     def record_report(self, connection: int, report: ProgramReport | None) -> None:
         self._unanswered.pop(connection, None)
-        if report == self._reports.get(connection):
+        if report == (previous := self._reports.get(connection)):
             return
+        if report and previous and previous.is_running and not report.is_running:
+            self._is_last_departure_planned = True
         self._expected_groups, self._peers = None, {}
         for each, sign in ((self._reports.pop(connection, None), -1), (report, 1)):
             if each and each.runs:
@@ -105,7 +109,11 @@ class Subscriptions:
     def _load_groups(self, status: Status) -> None:
         states = {group.group: group.state for group in status.group_details}
         if states != self._states:
-            self._changed_groups.update(group for group, _ in states.items() ^ self._states.items())
+            changed = {group for group, _ in states.items() ^ self._states.items()}
+            self._changed_groups |= changed
+            present = (g for g in changed if self._states.get(g, "absent") not in DEPARTED_STATES)
+            if departures := DEPARTED_STATES.intersection(map(states.get, present)):
+                self._is_last_departure_planned = departures == {"finished"}
         self._states, drained_count = states, self._drained_count
         self._stopping = {g.group for g in status.group_details if g.is_launcher_stopping}
         self._drained = {g.group for g in status.group_details if g.is_drain_confirmed}
@@ -176,6 +184,7 @@ class Subscriptions:
             drained_groups=tuple(g for g in states if g in self._drained),
             stopping_groups=tuple(g for g in states if g in self._stopping),
             signalled_groups=tuple(g for g in states if g in self._signalled),
+            is_last_departure_planned=self._is_last_departure_planned,
             run_number=status.run_number,
             ended_run_count=status.ended_run_count,
             first_run_number=status.first_run_number,
