@@ -315,7 +315,7 @@ class GroupSupervisor:
     @property
     def _is_drain_confirmed(self) -> bool:
         status = self._watcher.status
-        if status and self.group in status.drained_groups and self.health.has_connected:
+        if status and self.group in status.drained_groups and self.has_joined_job:
             return True
         return any(each.is_drain_confirmed for each in self._read_programs())
 
@@ -537,9 +537,12 @@ class GroupSupervisor:
     async def _find_eviction(self) -> str | None:
         """Return why ranks that exited with code 0 must wait for another launcher's replacement."""
         watcher = self._watcher
-        if self._is_stopping or not (self._has_remote_ranks and self.health.has_connected):
+        if self._is_stopping or not (self._has_remote_ranks and self.has_joined_job):
             return None
         await watcher.refresh_status()
+        # A signal may drain the group before any status has shown its connection.
+        if not (self.health.has_connected or self._has_signalled_sibling):
+            return None
         has_left = self._has_left or watcher.has_group_left(self.group) or self.is_drained
         has_left = has_left and not self._has_signalled_sibling
         # The run may have ended since the sibling's drain, and the program may have another.
