@@ -676,6 +676,9 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [The end of a stage ended the launchers of an incomplete group](stage-end-lost-incomplete-group.md)
 - [A pool's launcher sometimes never exited](launcher-skipped-a-cancellation.md)
 - [A drained launcher stopped its service in an outage](drained-launcher-stopped-its-service.md)
+- [A drained launcher kept its service after a stop](drained-launcher-outlasted-a-stop.md)
+- [Staggered signals to all members left launchers running](signals-to-all-members-left-launchers.md)
+- [A drained program counted as one without a Replica](drained-program-counted-as-unported.md)
 - [A drained machine kept its position](drained-machine-kept-its-position.md)
 - [A cordon aborted a long step](cordon-aborted-long-step.md)
 - [The launchers of one machine shared a device](pool-launchers-shared-a-device.md)
