@@ -1,5 +1,6 @@
 """P6: a fault of another machine ends no launcher, and a pool's launcher obeys its position."""
 
+import asyncio
 import os
 import signal
 from pathlib import Path
@@ -11,6 +12,7 @@ from launcher.test_consecutive_runs import remove_flag
 from launcher.test_known_outage_stalls import create_settings
 from launcher.test_pool import Pool, start_pool
 from launcher.test_run_end import create_command, wait_for_events
+from msgspec.structs import replace
 
 from epochfence.launcher.environment import reserve_port
 from epochfence.launcher.group import GroupSupervisor
@@ -24,6 +26,7 @@ from epochfence.launcher.watcher import StatusWatcher
 from epochfence.protocol.pool import PoolShape
 from epochfence.protocol.records import parse_addresses
 from epochfence.protocol.status import LauncherStatus
+from epochfence.system.program_file import ProgramState
 from epochfence.transport.client import fetch_status
 from epochfence.transport.credentials import Credentials
 
@@ -67,6 +70,21 @@ def test_pool_launcher_gives_up_only_after_failures_of_its_own_machine(
         group._record_failure(cause, 1.0, has_crashed=bool(exception))
     group.close()
     assert bool(find_crash_loop([group.local_failures], watcher.saved_step)) == gives_up
+
+
+@pytest.mark.parametrize("is_signalled", [False, True])
+def test_signal_before_the_first_status_evicts_only_the_sibling(monkeypatch, is_signalled):
+    settings = create_settings(group_size=2, restart_scope=RestartScope.GROUP)
+    watcher, assignment = create_watcher("absent", "training"), Assignment(0, range(1), 0)
+    watcher.status = replace(watcher.status, drained_groups=(0,), signalled_groups=(0,))
+    monkeypatch.setattr(watcher, "refresh_status", lambda: asyncio.sleep(0))
+    group = GroupSupervisor(
+        settings, assignment, {}, watcher, "", has_leader=True, has_remote_ranks=True
+    )
+    program = ProgramState(is_released=True, is_signalled=is_signalled)
+    monkeypatch.setattr(group, "_read_programs", lambda: [program])
+    group.close()
+    assert (asyncio.run(group._find_eviction()) is None) == is_signalled
 
 
 def create_selection(directory: Path, local_index=None):
