@@ -19,6 +19,7 @@ from epochfence.system.program_file import ProgramState, write_program_state
 WAITING = "waiting for the group's other launchers"
 PROGRAM = """
 import atexit, os, time
+from contextlib import suppress
 import numpy as np
 from epochfence import Replica
 
@@ -28,9 +29,15 @@ def wait_before_exit():
         print("the Replica is closed")
         time.sleep(300)
 
+def is_crash_step(step_index):
+    # The first process decides for all, since a group that has submitted does not compute again.
+    with suppress(FileExistsError):
+        os.symlink(str(os.path.exists("crash")), f"is-crash-step-{step_index}")
+    return os.readlink(f"is-crash-step-{step_index}") == "True"
+
 with Replica({"weights": np.zeros(4, np.float32)}, lambda *arguments: None) as replica:
     for step in replica.iter_steps(10**6):
-        assert not os.path.exists("crash")
+        assert not is_crash_step(step.index)
         time.sleep(0.02)
         replica.submit_gradients({"weights": np.ones(4, np.float32)})
 """
