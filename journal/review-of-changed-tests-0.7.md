@@ -252,3 +252,46 @@ A selection of 173 new and changed tests of 3d6e620a, with threads or processes,
 It covered the launcher's faults, flipped bits, state writes, noisy resumes, frames, the defective product and the unforced power losses. Most new tests of frameworks, torchtitan and `tests/torch_adapter` were only read, and the new simulated scenarios were not reviewed.
 Tests with the default timeouts still assume that no process stops for 1 s, as most older ones do.
 The reviewer's edits of DiLoCo's test and of the overwritten tensors then passed 12 runs, four at a time on three cores.
+
+## Verdicts on the changes after 71a8d386
+
+A model reviewer, who wrote neither the product nor these tests, read every change and every new file in `tests`, `scenarios` and `src/epochfence/testing`
+from 71a8d386 to **9793872e**. That includes the previous reviewer's edits. No scenario file, simulator excuse or checker rule has changed.
+Nobody has reviewed this reviewer's two edits, which are marked. A verdict comes from reading unless it names a run.
+
+### Weaker
+
+| File | What was lost | Now |
+|---|---|---|
+| `torch_adapter/test_models.py` | The correct program with a TorchScript submodule got a declaration, since it is now refused without one. No expected failure or known issue said so. Release 0.6.0 crashed on it. | Reviewer's edit: the unchanged program is an expected failure that accepts only this refusal, with a known issue. |
+| `frameworks/test_lightning_repeated_hooks.py` | `CountingCallback` passed, and is an expected failure. The old file was run: that resume **trains a wrong weight** without a warning. Its author reports the same for 0.6.0. | **Still weaker**, and listed in the known issues and the README. The new `max_grad_norm=10` hides nothing, since the Trainer's old case passes without it. |
+| `frameworks/test_slow_callbacks.py` | The Trainer's epoch hooks count as callbacks instead of extensions. Nothing requires any more that a group stays if it alone is slow there. | **Still weaker** in that respect, and stricter for a hang. The two requirements exclude each other, and the manual describes the new one. |
+| `scenarios/test_last_upload.py` | A restart into an earlier loop needed no store, and now waits for one that has not failed. | It is stricter for a working store, whose seal it requires. A slow store is an expected failure with a known issue. |
+
+### The previous reviewer's edits
+
+| File | Verdict | Reason |
+|---|---|---|
+| `torch_adapter/test_diloco.py`, `diloco_worker.py` | Equal | The longer timeouts and the disabled late removal apply to one test, whose subject is a removal for a checksum. It still requires that removal, and its comparison is unchanged. |
+| `monitoring/test_clock_jump.py` | Stricter | The three cases keep both bounds, and the open case is back with a control. |
+| `launcher/test_random_faults.py` | Stricter | The draws are the same, and a member's fault now selects a running process. |
+| `launcher/test_foreign_faults.py`, `member/test_multi_bit_corruption.py`, `frameworks/test_lost_main_process.py` | Stricter | They add assertions. |
+
+### Equal or stricter
+
+| Files | Verdict | Reason |
+|---|---|---|
+| `launcher/test_machine_setups.py`, `launcher/test_run_end.py` | Stricter | Their markers accepted any exception. |
+| `member/test_known_wrong_results.py` | Stricter | The expected failure must now train, and may not be refused. |
+| `torch_adapter/test_attribute_admissions.py` | Equal | It follows a signature. |
+| `frameworks/test_lightning_datamodule_loads.py`, `launcher/test_busy_drains.py`, `launcher/test_moved_groups.py` | Stricter | They add cases, and the changed helpers behave as before for the old ones. |
+| `scenarios/test_known_recoveries.py`, `uploads/test_bucket_process.py` | Stricter | They add a parameter's value. |
+| In `launcher`: `test_pool.py`, `test_restored_backup.py`, `test_subscriptions.py`. In `scenarios`: `test_ended_computations.py`, `test_known_losses.py`, `test_launcher_drains.py`, `test_slow_admission.py`, `test_slow_callbacks.py`, `test_transient_exceptions.py`. Also `member/test_warmup.py`, `monitoring/test_known_misreports.py`, `pool/test_deadlines.py`, `torch_adapter/test_attribute_trials.py`, `torch_adapter/test_diloco_rules.py`, `uploads/test_index.py`. | Stricter | They only add tests. |
+
+### Races
+
+`test_last_launcher_of_a_crash_loop_gives_up` was racy. If its flag appeared between the two groups' checks, group 0 kept its submitted gradient and never raised, so the wait for its launcher timed out.
+A delay of group 1 reproduced that. Reviewer's edit: the first process of a step decides for all. The test then has its expected failure with that delay too, and its assertions are unchanged.
+
+Most new tests with threads or processes ran two to six times, with three to nine test processes on three or four cores of a loaded machine, and none failed. That is too few runs to exclude a rare race.
+The new launcher tests of drains, signals and lost siblings also passed with pauses of 3 to 12 s between their actions. The new tests of Lightning and the Trainer, and those without processes, were only read.
