@@ -28,6 +28,10 @@ def restart_with_replaced_rank_disk(*, fault):
     if fault == "corrupt":
         disk = runner.job.disks[0][1].copy_disk()
         disk.chunks[max(disk.steps, key=disk.steps.get)] = 0
+    if fault == "no stripes":
+        disk = runner.job.disks[0][1].copy_disk()
+        disk.chunks.clear()
+        disk.steps.clear()
     runner.job.replace_disk(0, 1, disk)
     runner.run_script("start A,0,1,2\nsleep 60")
     return runner
@@ -42,6 +46,13 @@ def test_job_resumes_without_an_operator(fault):
 
 @parametrize_trigger("fault", "old", "corrupt", "no report shows that a stripe is corrupt")
 def test_job_resumes_beside_a_corrupt_stripe(fault):
+    status = restart_with_replaced_rank_disk(fault=fault).job.services[0].machine.get_status()
+    assert status.counters["commits"] or "lack parts of its update" in status.stall_reason
+    check_promise(status.counters["commits"], status.stall_reason)
+
+
+@parametrize_trigger("fault", "old", "no stripes", "a disk without stripes may be a spare's")
+def test_job_resumes_beside_an_old_disk_without_stripes(fault):
     status = restart_with_replaced_rank_disk(fault=fault).job.services[0].machine.get_status()
     assert status.counters["commits"] or "lack parts of its update" in status.stall_reason
     check_promise(status.counters["commits"], status.stall_reason)

@@ -1,7 +1,7 @@
 """Admissions of a learner that is slower than the job, and by a service with a slow disk."""
 
 import pytest
-from jobs.known_issues import check_promise, mark_known_issue
+from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
 from msgspec.structs import replace
 from scenarios.scripted_job import create_value, recover_job
 from scenarios.test_service_messages import start_learner
@@ -205,3 +205,20 @@ def test_restarted_service_compares_a_copy_with_the_reported_size(update_bytes, 
     deadline = job.now + 25
     job.wait_until(lambda: job.now > deadline, cluster.advance_groups)
     assert len(job.get_messages(messages.AbortTransfers, LEARNER)) == abort_count
+
+
+@parametrize_trigger("update_bytes", 1000, 0, "restarted members report no size of an update")
+def test_stalled_job_copies_its_last_step_after_all_processes_restart(update_bytes):
+    cluster = SlowLinkJob(4, lag=1)
+    job, cluster.advance_members = cluster.job, lambda: None
+    for _ in range(100):
+        job.acknowledge_step(value=create_value(job.next_step))
+    state = job._machine.state
+    state.checkpoints.shard_bytes, state.checkpoints.update_bytes = 1000, 0
+    for group in range(LEARNER):
+        session = state.groups[group].session
+        session.report = replace(session.report, update_bytes=update_bytes)
+    job.kill_groups(1, 2)
+    deadline = job.now + 25
+    job.wait_until(lambda: job.now > deadline, cluster.advance_groups)
+    check_promise(job.get_messages(messages.AbortTransfers, LEARNER))

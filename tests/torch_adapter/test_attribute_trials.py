@@ -684,6 +684,50 @@ def test_break_saves_no_metric_that_its_trial_computes_from_a_reset_attribute(tm
     assert "step 7 has NaN for the metrics 'total':" in caplog.text
 
 
+ATTRIBUTE_METRICS = {
+    "small_dependence": lambda attribute, index: 1 + 1e-5 * attribute,
+    "late_dependence": lambda attribute, index: attribute * (index == 7),
+}
+
+
+@pytest.mark.parametrize("name", ATTRIBUTE_METRICS)
+@parametrize_trigger("derived", ["model.last_index"], [], "earlier trials had the same metric")
+def test_break_saves_the_metric_of_its_step_or_nan(tmp_path, name, derived):
+    (program := Program()).model.last_index = 0
+    compute_metric = ATTRIBUTE_METRICS[name]
+    with open_replica(tmp_path, program, derived_attributes=derived) as replica:
+        for step in replica.iter_steps(20):
+            previous_index, program.model.last_index = program.model.last_index, step.index
+            replica.backward(program.model(torch.rand(3)).sum())
+            metrics = {"value": compute_metric(previous_index, step.index)}
+            replica.submit_gradients(metrics=metrics)
+            if step.index >= 7:
+                break
+        assert replica.wait_for_saved_step() == 7
+        value = replica.metrics["value"]
+    expected = pytest.approx(compute_metric(6, 7), rel=1e-6)
+    check_promise(math.isnan(value) or value == expected, value)
+
+
+@parametrize_trigger("first_index", 8, 7, "no step is compared with the trial of a break")
+def test_break_saves_no_gradient_that_depends_on_a_reset_attribute(tmp_path, first_index):
+    def run_job(name, **options):
+        (program := Program()).model.last_index = 0
+        with open_replica(tmp_path / name, program, **options) as replica:
+            for step in replica.iter_steps(20):
+                previous_index, program.model.last_index = program.model.last_index, step.index
+                scale = -1 if previous_index + 1 >= first_index else 1
+                replica.backward(scale * program.model(torch.rand(3)).sum())
+                replica.submit_gradients()
+                if step.index >= 7:
+                    break
+            assert replica.wait_for_saved_step() == 7
+        return {name: value.tolist() for name, value in program.model.state_dict().items()}
+
+    expected = run_job("declared", derived_attributes=["model.last_index"])
+    check_promise(run_job("trials") == expected)
+
+
 def read_new_attribute(model, step):
     model.previous_flag = getattr(model, "flag", None)
     if step.index == 6:
