@@ -256,7 +256,7 @@ The reviewer's edits of DiLoCo's test and of the overwritten tensors then passed
 ## Verdicts on the changes after 71a8d386
 
 A model reviewer, who wrote neither the product nor these tests, read every change and every new file in `tests`, `scenarios` and `src/epochfence/testing`
-from 71a8d386 to **9793872e**. That includes the previous reviewer's edits. No scenario file, simulator excuse or checker rule has changed.
+from 71a8d386 to **76f3614b**. That includes the previous reviewer's edits. No scenario file, simulator excuse or checker rule has changed.
 Nobody has reviewed this reviewer's two edits, which are marked. A verdict comes from reading unless it names a run.
 
 ### Weaker
@@ -286,7 +286,7 @@ Nobody has reviewed this reviewer's two edits, which are marked. A verdict comes
 | `torch_adapter/test_attribute_admissions.py` | Equal | It follows a signature. |
 | `frameworks/test_lightning_datamodule_loads.py`, `launcher/test_busy_drains.py`, `launcher/test_moved_groups.py` | Stricter | They add cases, and the changed helpers behave as before for the old ones. |
 | `scenarios/test_known_recoveries.py`, `uploads/test_bucket_process.py` | Stricter | They add a parameter's value. |
-| In `launcher`: `test_pool.py`, `test_restored_backup.py`, `test_subscriptions.py`. In `scenarios`: `test_ended_computations.py`, `test_known_losses.py`, `test_launcher_drains.py`, `test_slow_admission.py`, `test_slow_callbacks.py`, `test_transient_exceptions.py`. Also `member/test_warmup.py`, `monitoring/test_known_misreports.py`, `pool/test_deadlines.py`, `torch_adapter/test_attribute_trials.py`, `torch_adapter/test_diloco_rules.py`, `uploads/test_index.py`. | Stricter | They only add tests. |
+| In `launcher`: `test_pool.py`, `test_restored_backup.py`, `test_subscriptions.py`. In `scenarios`: `test_ended_computations.py`, `test_incomplete_updates.py`, `test_known_losses.py`, `test_launcher_drains.py`, `test_slow_admission.py`, `test_slow_callbacks.py`, `test_transient_exceptions.py`. Also `member/test_warmup.py`, `monitoring/test_known_misreports.py`, `pool/test_deadlines.py`, `torch_adapter/test_attribute_trials.py`, `torch_adapter/test_diloco_rules.py`, `uploads/test_index.py`. | Stricter | They only add tests. |
 
 ### Races
 
@@ -294,4 +294,4 @@ Nobody has reviewed this reviewer's two edits, which are marked. A verdict comes
 A delay of group 1 reproduced that. Reviewer's edit: the first process of a step decides for all. The test then has its expected failure with that delay too, and its assertions are unchanged.
 
 Most new tests with threads or processes ran two to six times, with three to nine test processes on three or four cores of a loaded machine, and none failed. That is too few runs to exclude a rare race.
-The new launcher tests of drains, signals and lost siblings also passed with pauses of 3 to 12 s between their actions. The new tests of Lightning and the Trainer, and those without processes, were only read.
+The new launcher tests of drains, signals and lost siblings also passed with pauses of 3 to 12 s between their actions. The new tests of Lightning and the Trainer, and most of those without processes, were only read.
