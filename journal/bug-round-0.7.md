@@ -3,6 +3,75 @@
 Rows are those of BUGS.md. "Fixed" includes a refusal that comes before the damage. Each bug's own entry has its cause, its test and its failed attempts.
 All testers and reviewers are models. A *tested* fix had a new tester for about 30 minutes, on a saturated machine.
 
+## After session 3
+
+This section replaces the later ones where they differ. No stored format changed. Updates have the new optional keys `reset_buffers.*` and `output_loss`.
+
+`run.py stall program` passed 40 of 41 scripts on 475bd854, and `run.py loss guard wrong` 86 of 88 on 5869c35d. The other three fail in their setup, and need the ports that are listed under session 1.
+The port of `running-service-resumes-deleted-upload` passes; the other two ports were not rerun. No controls were run.
+
+### Do these first
+
+1. **Open wrong results with a fix left to try.** Each has a row in the known issues.
+   - A range of bad batches near the final step left up to 1,514 healthy batches untrained, with exit code 0, by a lead in the report of `tester-batch4`. Release 0.6.0 also leaves gaps. The pending batches of a loop's end (K78) are the common cause.
+   - A repeated start hook applies its change twice if its callback's state has another changing entry. The tester proposes a comparison by key.
+   - A rollback's restart overwrites an earlier stage's saved result. It needs a retained checkpoint per stage.
+   - A loader misses its DataModule's restored state (not attempted).
+2. **Open regressions from 0.6.0.**
+
+   | Regression | Test |
+   |---|---|
+   | Wrong: a `break` in a trial still drops its step with several ranks, `accumulate=True` or DiLoCo, with a warning. Self-copied parameters can be one step old. | Expected failures |
+   | Refusal: a kill just after an attribute's first change inside a step, **as in the evaluation that pytorch.md shows**; a save and a `break` in the step after a first evaluation; guarded or nested assignments; a start hook that copies a callback's state to a module; most streams that need `has_common_seed` | Expected failures |
+   | Stall: a hang of all groups in a framework's callback takes `evaluation_timeout` to detect, as does one of most groups beside an Accelerate barrier; a slow store delays the restart into an earlier loop; an outage that begins during the last upload | Expected failures, except the hang of all groups |
+   | A single write through an alias or `.data`, in one of several groups, is undone with a warning instead of refused. That is the price of stall-5. | Tests require it |
+   | Speed: those of session 2; members write to a bucket about 15% slower, through a child process | Benchmarks |
+
+3. **Without a tester on the real system:** the pool's second batch (5d131b82, fbe1d22e, 097416fc, af562810), eea171cc, 43b778e9, 9eb0b09e, the witnesses as processes, and the negative duration. The withheld proposal (70e80618) and the votes of left disks had no targeted test for a fork. Every earlier batch had regressions.
+4. Release 0.7.0: the version, a stored job, the costs, the README's two commands, and `run.py` with the earlier bugs' scripts, which has not run in this round.
+
+### Rows
+
+| Row | State | What is open | Cost | Tester |
+|---|---|---|---|---|
+| stall-1 | Mostly fixed | K20 if the fault hits a confirmable proposal; a replacement that no epoch has admitted displaces a cordoned disk's vote. "Only one standby moves machines" is **not built**. | | One regression and one old stall, fixed |
+| stall-2 | Fixed | A hung start is exchanged after 120 s, which misses P5. In a group of several machines, a faulty link may first cost a healthy machine its position. | | Two finds, mostly fixed |
+| stall-3 | Mostly fixed; P6 has its old wording | With `--restart-scope rank`, a member's SIGTERM ends the sibling launchers. | A drained launcher keeps its service after an unplanned departure. | Three regressions and one old bug, fixed |
+| stall-4 | Fixed, except K109 | | A cordon waits for a long step. | Not run |
+| stall-5 | K58 is fixed. | K29, K57 and K59: **no fix attempted**. A burst without a witness is refused. | See the regressions. | One wrong result, fixed |
+| stall-6 | Fixed, except K22 | | | One regression, fixed |
+| stall-7 | The old disks and the advice are fixed. | K24 and K81 to K83. K53, K54, K84 and K85: no fix attempted. | | No find in 30 power losses |
+| stall-8 | **Open**, except that K36 blames no batch | [The reasons](hangs-that-stay-open.md) | | |
+| stall-9 | K32 and K97 pass. K37, K94 and K96 are partly fixed. | [The rest](exits-that-stay-open.md), above all K72 | Slow disks: 8 of 80 simulated jobs saved their step later, and 21 sooner. | Only the ends of runs |
+| stall-10 | Fixed | | | The changed address only |
+| program-1 | The scripts pass, and `LOCAL_RANK` is set. | `flatten_parameters`. Nothing ran on a GPU. | | |
+| program-2, 3 | Fixed | | See the regressions. A single slow group in the Trainer's epoch hooks is removed. | Four regressions, mostly fixed |
+| program-4, 5 | The scripts and K66 are fixed. | K30, K31, K55, K65, K67 and K68: **no fix attempted** | | Only the schedule-free evaluation |
+| wrong-4 | The norm on Arm is fixed, but has not run there. K33 is partly fixed. | K14 (three attempts failed), K125 (one failed), K16 (only analysed) | | The norm replays 0.6.0's bits. |
+| wrong-5 | The clock's jump in a running service and the rebooted launcher are fixed. | K86 and K87 (only analysed); false stalls once heartbeats are 3 s late | | |
+| No safe fix is known | K7 on NFS is refused, by a test with a substituted mount table. | A backup of a running job. K127 to K130 beyond the last upload. The other arguments were not checked. | A single machine on `nolock` is refused too. | |
+| test-2 | [Restored](restored-fault-tests.md), and [reviewed](review-of-changed-tests-0.7.md) | A2 to A5 and A25 are still partly weaker. A1 to A5, A9 to A11, A13, A15, A23 and A24 are expected failures. **Of 568 forces in 2,616 seeds, 383 followed faults that P7 tolerates.** | | |
+| test-3 | `tests/launcher/test_random_faults.py` | It has no partitions, and the checker cannot judge P6 there. | | |
+| test-4 | [Fixed](documents-contradicted-each-other.md) | Several bugs are both a limit and a known issue. | | |
+
+Most new protocol rules have scenarios or tests, but no invariant in the simulator. The exceptions are the old rank disks and the pool's progress.
+
+### New finds
+
+| Tester | Finds | State |
+|---|---|---|
+| `tester-core3` | 2 wrong results, an exit and a wrong sentence, in 51 random jobs that lost no step | Fixed |
+| `tester-clients3` | 2 regressions and 2 crashes | The first regression is fixed, and the second partly. TorchScript is refused until it is declared, and `prepare_qat` needs a forward pass. |
+| `tester-operator3` | A split last step and a late group. It explained the upgraded DiLoCo job, which is no bug of the upgrade. | Fixed for one launcher's signal, and for a delay of up to 3 s |
+| `tester-batch1` | 5, with 3 regressions | Three are fixed and one partly. One is the documented cost of stall-5. |
+| `tester-pool` | 6, with 2 regressions | Five are fixed, and one for groups of one machine |
+| `tester-batch2` | 9, with 6 regressions | Fixed, with the remainders above |
+| `tester-batch3` | 5 regressions, with a wrong result and a skipped upload | Four are fixed. The `break` is open. |
+| `tester-batch4` | 2 old bugs, and a known one confirmed | Open. Its lead that 99ab9877 worsens a bad range near the end is inconclusive. |
+| The suite under load | A negative duration crashed the service. | Fixed |
+
+The GPU machine again did not start, in two tries. No cluster was used, and `bench_run` did not time these changes.
+
 ## After session 2
 
 CI refused session 1 for one racy test, so its commits land with these. This section replaces the next one where they differ. Stored formats are those of session 1.
