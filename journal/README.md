@@ -761,6 +761,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A hung disk was blamed on healthy batches](hung-disk-blamed-batches.md)
 - [A reproducible job moved a suspect batch](reproducible-job-moved-suspect.md)
 - [A resume started without a slightly late group](resume-omitted-late-group.md)
+- [A queued helper kept a released gradient alive](queued-helper-kept-gradient.md)
 - [A negative duration crashed the service](negative-duration-crashed-service.md)
 - [One signal drained a launcher's groups on different steps](signal-drained-groups-apart.md)
 - [A launcher killed its drained programs in their cleanup](late-drain-killed-cleanup.md)

@@ -68,7 +68,7 @@ Most new protocol rules have scenarios or tests, but no invariant in the simulat
 | `tester-batch2` | 9, with 6 regressions | Fixed, with the remainders above |
 | `tester-batch3` | 5 regressions, with a wrong result and a skipped upload | Four are fixed. The `break` is open. |
 | `tester-batch4` | 2 old bugs, and a known one confirmed | Open. Its lead that 99ab9877 worsens a bad range near the end is inconclusive. |
-| The suite under load | A negative duration crashed the service. | Fixed |
+| The suite under load | A negative duration crashed the service, and a queued helper kept a gradient alive. | Fixed |
 
 The GPU machine again did not start, in two tries. No cluster was used, and `bench_run` did not time these changes.
 

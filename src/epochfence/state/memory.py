@@ -185,9 +185,13 @@ def map_parallel(
     results: list[Any] = [None] * len(items)
     indexes = iter(range(len(items)))
 
+    # A cancelled helper stays in the executor's queue, where it must keep no array alive.
+    arguments = [(function, items, results)]
+
     def process_items() -> None:
+        process_item, inputs, outputs = arguments[0]
         for index in indexes:
-            results[index] = function(items[index])
+            outputs[index] = process_item(inputs[index])
 
     futures = []
     with _helpers.shorten_switch_interval():
@@ -200,4 +204,5 @@ def map_parallel(
             for future in futures:
                 if not future.cancel():
                     future.result()
+    arguments.clear()
     return results
