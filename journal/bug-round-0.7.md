@@ -10,6 +10,15 @@ This section replaces the later ones where they differ. No stored format changed
 `run.py stall program` passed 40 of 41 scripts on 475bd854, and `run.py loss guard wrong` 86 of 88 on 5869c35d. The other three fail in their setup, and need the ports that are listed under session 1.
 The port of `running-service-resumes-deleted-upload` passes; the other two ports were not rerun. No controls were run.
 
+**The pool's run of 20 minutes is not passed.** It had 34 launchers on one machine (15 groups of 2, and 4 spares), random faults and no operator. Both runs used one command and seed, which does not fix the timing.
+
+| Code | Faults | Result |
+|---|---|---|
+| 1a50e037, run by `tester-pool` | 278 | 664 steps, no gap over 54.5 s, and no lost launcher. The checker reports five `DirectoryLockedError`s as P6, on a machine whose own disk was frozen. |
+| 475bd854 | 116 | **A stall of 942 s, until the run's end,** which breaks P5. A power loss met an emptied disk of a group, and a service without the log of the last epoch. The stall's reason is that of K41. The checker reports nothing else in the 221 steps. |
+
+Whether a standby had that log was not examined, nor whether the changes between the two commits matter.
+
 ### Do these first
 
 1. **Open wrong results with a fix left to try.** Each has a row in the known issues.
