@@ -295,3 +295,18 @@ A delay of group 1 reproduced that. Reviewer's edit: the first process of a step
 
 Most new tests with threads or processes ran two to six times, with three to nine test processes on three or four cores of a loaded machine, and none failed. That is too few runs to exclude a rare race.
 The new launcher tests of drains, signals and lost siblings also passed with pauses of 3 to 12 s between their actions. The new tests of Lightning and the Trainer, and most of those without processes, were only read.
+
+## Verdicts on seven more files, from ccd36c22 to e835f828
+
+A model reviewer, who wrote none of the code, read these diffs and ran the six test files once: 86 passed, with 4 expected failures.
+The simulator's file was only read, and the old versions were not run.
+
+| File | Verdict | Reason |
+|---|---|---|
+| `testing/simulator/service_aggregator.py` | Equal | It follows the product's new probe, and removes no fault or check. A paused leader now answers if it resumes within the timeout, which is more lenient but matches an accept queue. Deliveries are sent as before, so the product's new splitting of large batches is not simulated. |
+| `scenarios/test_audit.py` | Stricter | It adds five tests. The helper's new parameters default to the old values. |
+| `scenarios/test_bad_ranges.py` | **Weaker** in one limit, otherwise stricter | The `bad_batches` stall is checked after 120 s instead of 60 s. Both of its new workloads had that stall at 60 s in the reviewer's run, so the old limit can be restored. The old workload, `30:330`, must now be quarantined within 300 s, as the manual's new rule implies. The other changes add cases. |
+| `scenarios/test_first_restore_point.py` | Stricter | The expected failure must now pass, with the same script and seed. |
+| `scenarios/test_full_disks_at_run_end.py`, formerly `test_known_disk_failures.py` | Stricter | The expected failure must now pass, with the same steps and condition. |
+| `scenarios/test_logged_conflict.py` | Stricter | It only adds tests. Its one force is the remedy under test. |
+| `scenarios/test_stage_faults.py` | Stricter | The old test keeps its 12 seeds, final steps, last fault step and timeouts. A new test injects faults until the last step. Four of its 13 seeds are strict expected failures, which still require two groups to finish at the final step. |
