@@ -305,7 +305,7 @@ The simulator's file was only read, and the old versions were not run.
 |---|---|---|
 | `testing/simulator/service_aggregator.py` | Equal | It follows the product's new probe, and removes no fault or check. A paused leader now answers if it resumes within the timeout, which is more lenient but matches an accept queue. Deliveries are sent as before, so the product's new splitting of large batches is not simulated. |
 | `scenarios/test_audit.py` | Stricter | It adds five tests. The helper's new parameters default to the old values. |
-| `scenarios/test_bad_ranges.py` | **Weaker** in one limit, otherwise stricter | The `bad_batches` stall is checked after 120 s instead of 60 s. Both of its new workloads had that stall at 60 s in the reviewer's run, so the old limit can be restored. The old workload, `30:330`, must now be quarantined within 300 s, as the manual's new rule implies. The other changes add cases. |
+| `scenarios/test_bad_ranges.py` | **Weaker** in one limit, otherwise stricter | The `bad_batches` stall is checked after 120 s instead of 60 s. Both of its new workloads had that stall at 60 s in the reviewer's run, and the lead has since restored that limit. The old workload, `30:330`, must now be quarantined within 300 s, as the manual's new rule implies. The other changes add cases. |
 | `scenarios/test_first_restore_point.py` | Stricter | The expected failure must now pass, with the same script and seed. |
 | `scenarios/test_full_disks_at_run_end.py`, formerly `test_known_disk_failures.py` | Stricter | The expected failure must now pass, with the same steps and condition. |
 | `scenarios/test_logged_conflict.py` | Stricter | It only adds tests. Its one force is the remedy under test. |

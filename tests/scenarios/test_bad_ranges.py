@@ -29,7 +29,7 @@ def test_range_of_bad_batches_is_quarantined(first_index, batch_count, batches_p
 
 @pytest.mark.parametrize("batches", ["30:3000:2", "30:50,51:71,72:92,93:113,114:134"])
 def test_large_share_of_bad_batches_outside_one_range_stalls_with_its_reason(batches):
-    runner = start_scenario(script=f"bad-batches {batches} non_finite\nsleep 120")
+    runner = start_scenario(script=f"bad-batches {batches} non_finite\nsleep 60")
     assert get_status(runner).stall_kind == "bad_batches"
 
 
