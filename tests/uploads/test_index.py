@@ -2,6 +2,7 @@
 
 import os
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 from jobs.known_issues import check_promise, parametrize_trigger
@@ -100,6 +101,15 @@ def test_store_that_rarely_races_is_refused_and_stays_refused(s3_server, monkeyp
     for _ in range(2):
         with pytest.raises(StoreError, match="does not support conditional writes"):
             check.check_store(store, is_index_new=True)
+
+
+@pytest.mark.parametrize(("round_seconds", "expected_count"), [(0.0, 48), (0.25, 20), (2.0, 12)])
+def test_new_index_gets_more_probes_on_a_fast_store(monkeypatch, round_seconds, expected_count):
+    store, probes = SimpleNamespace(url="s3://bucket/job"), []
+    monkeypatch.setattr(store_index, "_count_successful_probes", lambda _: probes.append(1) or 1)
+    monkeypatch.setattr(store_index, "monotonic", lambda: len(probes) * round_seconds)
+    store_index.ConditionalWriteCheck().check_store(store, is_index_new=True)
+    assert len(probes) == expected_count
 
 
 @parametrize_trigger("atomic_count", 9, 1000, "a finite probe can miss a rare race")

@@ -12,9 +12,10 @@ from uploads.test_uploads import export_weight, get_status, list_run_arguments
 
 from epochfence.objectstore import index as store_index
 from epochfence.objectstore import rebuilding
-from epochfence.objectstore.client import StoreError, open_store
+from epochfence.objectstore.client import DirectoryStore, StoreError, open_store
 from epochfence.protocol.records import Schedule, Term
 from epochfence.protocol.uploads import StoreIndex, Upload, format_upload_name
+from epochfence.system import mounts
 
 SECOND_KEY = "index/000000000001.json"
 
@@ -84,6 +85,39 @@ def test_directory_without_its_parent_is_no_empty_store(tmp_path):
         with pytest.raises(StoreError, match="mount/jobs does not exist; mount its file system"):
             call(store)
     assert not list(tmp_path.iterdir())
+
+
+def write_mount_tables(monkeypatch, directory, configured, mounted):
+    for name, paths in (("CONFIGURED_TABLE_PATH", configured), ("MOUNTED_TABLE_PATH", mounted)):
+        escaped = (str(path).replace(" ", r"\040") for path in paths)
+        rows = "".join(f"server:/export {path} nfs rw 0 0\n" for path in escaped)
+        (directory / name).write_text(f"# {directory} is a comment\n\n{rows}")
+        monkeypatch.setattr(mounts, name, directory / name)
+
+
+@pytest.mark.parametrize("parent", ["shared disk", "shared disk/jobs", "link"])
+def test_configured_mount_that_is_absent_is_no_empty_store(tmp_path, monkeypatch, parent):
+    mount_point = tmp_path.resolve() / "shared disk"
+    (mount_point / "jobs").mkdir(parents=True)
+    (tmp_path / "link").symlink_to(mount_point)
+    write_mount_tables(monkeypatch, tmp_path, ["/", mount_point], ["/"])
+    store = DirectoryStore(f"file://{tmp_path}/{parent}/run-1")
+    for call in (store_index.read_index, lambda store: store.write_object("key", b"data")):
+        with pytest.raises(StoreError, match="which is not mounted; mount it"):
+            call(store)
+    (tmp_path / parent / "run-1").mkdir()
+    assert store_index.read_index(store) is None
+
+
+@pytest.mark.parametrize("case", ["mounted", "nested mount", "other mount", "no table"])
+def test_new_store_is_accepted_unless_its_mount_is_absent(tmp_path, monkeypatch, case):
+    (parent := tmp_path.resolve() / "mount" / "jobs").mkdir(parents=True)
+    configured = tmp_path / "other" if case == "other mount" else parent.parent
+    mounted = {"mounted": [parent.parent], "nested mount": [parent]}.get(case, [])
+    write_mount_tables(monkeypatch, tmp_path, ["/", configured], mounted)
+    if case == "no table":
+        mounts.MOUNTED_TABLE_PATH.unlink()
+    assert store_index.read_index(open_store(f"file://{parent}/run-1", 60)) is None
 
 
 @parametrize_trigger("path", "jobs/run-1", "run-1", "a mount point is an empty directory")

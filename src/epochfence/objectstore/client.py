@@ -14,6 +14,7 @@ from typing import Any, Protocol, TypeVar
 from epochfence.errors import StorageError
 from epochfence.objectstore.timeouts import MAX_TIMEOUT_FACTOR, get_request_runner
 from epochfence.protocol.uploads import normalize_store_url
+from epochfence.system.mounts import find_absent_mount
 
 MAX_RETRY_COUNT = 2
 MAX_ERROR_LENGTH = 300
@@ -129,6 +130,11 @@ class DirectoryStore:
             raise NotADirectoryError(
                 f"its parent directory {self._root.parent} does not exist; mount its file system, "
                 "or create that directory"
+            )
+        if not self._root.exists() and (mount_point := find_absent_mount(self._root.parent)):
+            raise NotADirectoryError(
+                f"/etc/fstab lists {mount_point}, which is not mounted; mount it, or create "
+                f"{self._root} to use the local disk"
             )
 
     @contextmanager

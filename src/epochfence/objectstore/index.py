@@ -4,10 +4,12 @@ Each version is an object of its own that is created only if it is absent. That 
 conditional write which S3, Google Cloud Storage and network file systems all have.
 """
 
+import math
 import re
 import threading
 import uuid
 from contextlib import suppress
+from time import monotonic
 from typing import TypeVar
 
 import msgspec
@@ -25,8 +27,10 @@ PROBES_PREFIX = "probes"
 PROBE_WRITER_COUNT = 8
 NEW_INDEX_ROUND_COUNT = 12
 """A real server with that race passed 58% of single rounds."""
-SUSPECT_STORE_ROUND_COUNT = 48
+MAX_ROUND_COUNT = 48
 """A store that has failed is tested again and again, and must not pass by chance."""
+NEW_INDEX_PROBE_SECONDS = 5.0
+"""The rounds after NEW_INDEX_ROUND_COUNT end at this time, so a slow store delays no start."""
 RETAINED_VERSION_COUNT = 8
 """A listing is not atomic, and must not miss every recent version."""
 READ_ATTEMPT_COUNT = 3
@@ -137,12 +141,13 @@ class ConditionalWriteCheck:
 
     def check_store(self, store: ObjectStore, *, is_index_new: bool) -> None:
         """One round suffices for an existing index, since a recovery may be waiting for it."""
-        round_count = 1
+        min_count, deadline = 1, -math.inf
         if store.url in self._suspect_urls:
-            round_count = SUSPECT_STORE_ROUND_COUNT
+            min_count = MAX_ROUND_COUNT
         elif is_index_new and not store.url.startswith("file:"):
-            round_count = NEW_INDEX_ROUND_COUNT
-        if any(_count_successful_probes(store) > 1 for _ in range(round_count)):
+            min_count, deadline = NEW_INDEX_ROUND_COUNT, monotonic() + NEW_INDEX_PROBE_SECONDS
+        rounds = (i for i in range(MAX_ROUND_COUNT) if i < min_count or monotonic() < deadline)
+        if any(_count_successful_probes(store) > 1 for _ in rounds):
             self._suspect_urls.add(store.url)
             raise StoreError(
                 f"{store.url} does not support conditional writes (If-None-Match): it let several "
