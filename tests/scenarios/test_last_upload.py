@@ -228,14 +228,26 @@ def test_restart_into_an_earlier_loop_waits_only_for_a_working_store(is_down):
     runner.run_script("start 0,1,2\nsave-steps A 0,1,2")
 
 
-@parametrize_trigger("is_slow", False, True, "the restart waits for a store that has not failed")
+@pytest.mark.parametrize("is_slow", [False, True])
 def test_restart_into_an_earlier_loop_takes_under_a_minute(is_slow, monkeypatch):
     runner, store = start_job(options="has_launchers=true")
     if is_slow:
         monkeypatch.setattr(store, "upload_stripe", lambda *_: None)
     leave_for_restart(runner)
-    runner.run_script("sleep 59")
-    check_promise(not any(runner.job.iter_members()))
+    runner.run_script("sleep 25")
+    assert not any(runner.job.iter_members())
+    for group in GROUPS:
+        runner.job.members[group][0].has_exited_cleanly = False
+    runner.run_script("start 0,1,2\nsave-steps A 0,1,2")
+
+
+def test_drain_during_a_restart_waits_for_a_slow_upload():
+    runner, _ = start_job(options="has_launchers=true")
+    runner.run_script("hold 0,1,2 A StripeUploaded")
+    leave_for_restart(runner)
+    runner.run_script("sleep 10")
+    drain_groups(runner)
+    runner.run_script("sleep 40\nexpect A last_step.is_pending=True")
 
 
 def test_drain_during_a_restart_into_an_earlier_loop_uploads_the_last_step():
@@ -248,7 +260,7 @@ def test_drain_during_a_restart_into_an_earlier_loop_uploads_the_last_step():
     assert_last_step_is_sealed(runner)
 
 
-@parametrize_trigger("has_outage", False, True, "the epoch has ended before the outage begins")
+@pytest.mark.parametrize("has_outage", [False, True])
 def test_restart_after_an_outage_during_the_last_upload_resumes(has_outage):
     runner, store = start_job()
     runner.run_script("hold 0,1,2 A CheckpointWritten")
@@ -260,4 +272,42 @@ def test_restart_after_an_outage_during_the_last_upload_resumes(has_outage):
     assert status.counters["commits"] or "waiting for the store" in status.stall_reason
     store.is_read_only = False
     runner.run_script("save-steps A 0,1,2")
+    assert status.counters["commits"], status.stall_reason
+
+
+@pytest.mark.parametrize("fault", ["is_down", "is_read_only"])
+def test_no_status_ends_the_shutdown_before_the_epoch_restarts(fault, monkeypatch):
+    runner, store = start_job()
+    machine, statuses = runner.job.services[0].machine, []
+    runner.run_script("hold 0,1,2 A CheckpointWritten")
+    machine.start_shutdown()
+    runner.run_script("sleep 1")
+    setattr(store, fault, True)
+    monkeypatch.setattr(machine.state.store, "set_last_step", statuses.append)
+    runner.run_script("release 0,1,2\nsleep 70\nsave-steps A 0,1,2")
+    assert statuses[0] and all(status.is_pending for status in statuses if status)
+
+
+def test_failed_last_upload_is_reported_if_no_epoch_can_start():
+    runner, store = start_job()
+    runner.run_script("hold 0,1,2 A CheckpointWritten")
+    runner.job.services[0].machine.start_shutdown()
+    runner.run_script("sleep 1")
+    store.is_read_only = True
+    runner.run_script("release 0,1,2\nsleep 5\nkill 1,2\nsleep 70")
+    runner.run_script("expect A last_step.is_pending=False 'last_step.store_error~is only on'")
+
+
+@parametrize_trigger("is_repaired", True, False, "the seal's failed request may have taken effect")
+def test_restart_after_an_outage_during_the_seal_resumes(is_repaired):
+    runner, store = start_job()
+    runner.run_script("drop 0,1,2 A ReportConfirmed")
+    runner.job.services[0].machine.start_shutdown()
+    runner.run_script("sleep 3")
+    store.is_read_only = True
+    runner.run_script("release 0,1,2\nsleep 80\nexpect A 'last_step.store_error~but not sealed'")
+    store.is_read_only = not is_repaired
+    runner.run_script("kill A\nstart A\nsleep 60")
+    status = runner.job.services[0].machine.get_status()
+    assert status.counters["commits"] or "waiting for the store" in status.stall_reason
     check_promise(status.counters["commits"], status.stall_reason)

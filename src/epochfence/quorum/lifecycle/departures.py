@@ -22,6 +22,8 @@ from epochfence.quorum.store.coordinator import can_store_last_step, upload_last
 from epochfence.quorum.store.witness import is_proposal_written
 
 DRAIN_SILENCE_SECONDS = 5.0
+RESTART_UPLOAD_TIMEOUT_SECONDS = 20.0
+"""Groups that restart their programs wait this long for an upload. Their disks have the step."""
 RESTART_TIMEOUT_FACTOR = 10
 """A close waits this many times `close_timeout` for a group that its launcher is running.
 
@@ -332,11 +334,19 @@ def _find_needed_sources(state: JobState, leaving: list[Group]) -> set[Group]:
 
 
 def _is_restarting(state: JobState, group: Group) -> bool:
-    """Return whether `group` returns at once, so that it need not wait for a failing store."""
+    """Return whether `group` returns at once, so that it need not wait for a slow store."""
     run, departure = group.run, group.departure
     is_commanded = departure.drain_connections or departure.is_command_repeated
     is_stopped = run.is_drained_by_signal or run.is_launcher_stopping or is_commanded
     return run.needs_restart and not (is_stopped or state.run_end.is_stop_pending)
+
+
+def _may_skip_upload(state: JobState, leaving: list[Group]) -> bool:
+    store = state.store
+    if store.has_final_hold or not all(_is_restarting(state, group) for group in leaving):
+        return False
+    deadline = min(g.departure.leaving_since for g in leaving) + RESTART_UPLOAD_TIMEOUT_SECONDS
+    return bool(store.view.error or store.upload_error) or state.has_reached(deadline)
 
 
 def advance_departures(state: JobState) -> None:
@@ -356,10 +366,8 @@ def advance_departures(state: JobState) -> None:
     if can_continue and state.change.causes:
         return  # The next epoch is about to start.
     is_stored = can_continue or not any(can_store_last_step(state, g) for g in leaving)
-    store = state.store
-    is_failing = (store.view.error or store.upload_error) and not store.has_final_hold
-    skips_upload = is_failing and all(_is_restarting(state, group) for group in leaving)
-    is_stored = is_stored or (store_head(state) and bool(skips_upload or upload_last_step(state)))
+    if not is_stored and store_head(state):
+        is_stored = _may_skip_upload(state, leaving) or upload_last_step(state)
     is_serving = not can_continue and has_readers(state)
     expected_run = math.inf if can_continue else _find_first_expected_run(state)
     waiting = {g.id for g in list_repeating_groups(state)} if _may_all_groups_close(state) else ()

@@ -1,6 +1,8 @@
 """Stores the last saved step before the service exits, and reports what is stored of it."""
 
 from epochfence.protocol.status import LastStepStatus, digest_checksums
+from epochfence.quorum.epochs.membership import get_ready_learners
+from epochfence.quorum.epochs.quorums import find_missing_confirmation
 from epochfence.quorum.epochs.removal import send_exclusion
 from epochfence.quorum.lifecycle import departures
 from epochfence.quorum.replication.checkpoints import get_head_holders
@@ -14,9 +16,26 @@ BOUNDARY_TIMEOUT_SECONDS = 5.0
 
 def _may_end_epoch(state: JobState) -> bool:
     """The next service needs the store to start an epoch, but not to continue the current one."""
+    if state.store.is_final_hold_cancelled:
+        return False
     if state.store.view.url is None or not state.get_members():
         return True
     return probe_index_write(state, state.store.shutdown_started_at)
+
+
+def _must_restart_epoch(state: JobState) -> bool:
+    """Return whether the last upload has failed, and only this service can still start an epoch.
+
+    The next one would first need the witness. A seal that may have been written prevents both.
+    """
+    job = state.job
+    if not (job and job.witness and store.has_final_upload_failed(state)):
+        return False
+    groups = {group.id for group in get_ready_learners(state) if not group.departure.is_drain}
+    return not (
+        state.store.may_be_sealed
+        or find_missing_confirmation(state.create_quorum_view(), job, groups)
+    )
 
 
 def _is_shutdown_delayed(state: JobState) -> bool:
@@ -47,6 +66,10 @@ def advance_shutdown(state: JobState) -> None:
         state.store.start_final_hold(state.now)
     if not state.store.has_final_hold or state.commit is None or state.is_adopted_step_claimed:
         return
+    if _must_restart_epoch(state):
+        state.add_notice("the last upload has failed, so the job trains until the service exits")
+        state.store.cancel_final_hold()
+        return
     is_stalled = state.change.causes or departures.is_boundary_unreachable(state)
     deadline = state.store.final_hold_started_at + BOUNDARY_TIMEOUT_SECONDS
     if not (state.change.hold or is_stalled or state.has_reached(deadline)):
@@ -69,6 +92,7 @@ def create_last_step_status(state: JobState) -> LastStepStatus | None:
     is_leaving = any(g.departure.has_started and not g.departure.has_ended for g in state.groups)
     is_storing = table.write is not None or store.is_final_upload_running(state)
     is_pending = ((is_stopping or is_leaving) and is_storing) or _is_shutdown_delayed(state)
+    is_pending |= is_stopping and _must_restart_epoch(state)
     responsive = filter(state.is_responsive, state.configured_groups)
     staying = (group for group in responsive if not group.departure.has_started)
     if not (is_pending or is_stopping) and any(

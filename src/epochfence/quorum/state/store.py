@@ -126,6 +126,8 @@ class StoreState:
         self.parent_write: CheckpointWrite | None = None
         """During a rollback's load, this is the write of the last saved step's checkpoint."""
         self.shutdown_started_at = self.final_hold_started_at = math.inf
+        self.is_final_hold_cancelled = False
+        """The last upload has failed, so the service exits with a running epoch instead."""
         self.last_step: LastStepStatus | None = None
         self.reported_error = ""
         self.required_term: Term | None = None
@@ -260,6 +262,9 @@ class StoreState:
 
     def start_final_hold(self, now: float) -> None:
         self.final_hold_started_at = min(self.final_hold_started_at, now)
+
+    def cancel_final_hold(self) -> None:
+        self.final_hold_started_at, self.is_final_hold_cancelled = math.inf, True
 
     def start_shutdown(self, now: float) -> None:
         self.shutdown_started_at = min(self.shutdown_started_at, now)

@@ -173,7 +173,7 @@ def advance_store(state: JobState) -> None:
         # No epoch follows a stop to remove a lost witness. The new index is no witness.
         if store.view.index is None and (store.final_snapshot or not has_witness):
             store_index.create_index(state)
-    elif uploads.is_history_settled(state) and not _has_final_upload_failed(state):
+    elif uploads.is_history_settled(state) and not has_final_upload_failed(state):
         resuming.review_newest_upload(state)
         if store.required_term is None:
             seal.advance_seal(state)
@@ -200,7 +200,7 @@ def find_required_term(state: JobState) -> Term | None:
     return view.index.term if is_active else None
 
 
-def _has_final_upload_failed(state: JobState) -> bool:
+def has_final_upload_failed(state: JobState) -> bool:
     timeout_seconds = max(MIN_FINAL_RETRY_SECONDS, state.settings.close_timeout)
     return state.store.has_final_upload_failed(timeout_seconds)
 
@@ -224,7 +224,7 @@ def upload_last_step(state: JobState) -> bool:
 def is_final_upload_running(state: JobState) -> bool:
     store, job = state.store, state.job
     settings = store_index.get_store_settings(state, job)
-    if not (store.final_snapshot and settings and job) or _has_final_upload_failed(state):
+    if not (store.final_snapshot and settings and job) or has_final_upload_failed(state):
         return False
     if settings.url != store.view.url:
         return _is_job_stopped(state)  # Then `select_store` changes the URL.

@@ -169,6 +169,39 @@ def _check_service_shutdown(job: Job, groups: list[int]) -> None:
     service.kill()
     job.operator.restart_processes(groups)
     _require_steps(job, "the service's shutdown")
+    if job.world.random.random() < 0.3:
+        _check_outage_in_last_upload(job, groups)
+
+
+def _check_outage_in_last_upload(job: Job, groups: list[int]) -> None:
+    """A service that abandons its last upload leaves an epoch that continues without the store."""
+    groups, store = _prepare_job(job), job.store
+    service = job.get_active_service()
+    state = service.machine.state
+    assert state is not None
+    service.machine.start_shutdown()
+    while not state.store.final_snapshot:
+        is_delayed = job.world.now > state.store.shutdown_started_at + PROGRESS_SECONDS
+        require(not is_delayed, "P5", "the last upload does not start")
+        job.world.run_until(job.world.now + ROLLBACK_POLL_SECONDS)
+    job.world.run_until(
+        job.world.now + job.world.random.uniform(0, 5 * job.world.max_delay_seconds)
+    )
+    store.is_down, store.is_read_only = job.world.random.choice(((True, False), (False, True)))
+
+    def has_ended() -> bool:
+        last_step = service.machine.get_status().last_step
+        return last_step is None or not last_step.is_pending
+
+    require(_run_until(job, has_ended, 2 * PROGRESS_SECONDS), "P5", "the shutdown does not end")
+    if state.store.may_be_sealed:  # The seal's request may have taken effect.
+        store.is_down = store.is_read_only = False
+    else:
+        _require_steps(job, "an abandoned last upload")
+    service.kill()
+    job.operator.restart_processes(groups)
+    _require_steps(job, "a shutdown whose last upload has failed")
+    store.is_down = store.is_read_only = False
 
 
 def _check_sealed_resume(job: Job, groups: list[int]) -> None:
