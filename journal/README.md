@@ -120,6 +120,9 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A signal at the end of a stage ended the healthy sibling launcher](signal-at-stage-end-ended-sibling.md)
 - [A machine that could not train kept its position](stuck-machine-kept-position.md)
 - [The pool stopped the standby with the newest log](pool-stopped-newest-log.md)
+- [A power loss after a takeover stalls a pool (open)](power-loss-after-a-takeover.md)
+- [An outage during a signalled service's last upload stalled its successor](outage-during-the-last-upload.md)
+- [Last attempts at five losses of the store and of new jobs](last-attempts-at-store-losses.md)
 - [Proposed replacements blocked a recovery](proposed-replacements-blocked-recovery.md)
 - [The pool displaced working machines, and ignored a vacancy's domain](pool-displaced-working-machines.md)
 - [The pool's planner was quadratic](pool-planner-was-quadratic.md)

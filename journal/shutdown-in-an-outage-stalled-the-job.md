@@ -13,6 +13,6 @@
 **A read was not enough.** The first fix only read the index. The model tester `tester-stops` then answered every PUT with 503: the job saved no step for 69 s, and the successor waited for the store.
 With the write, that script passed in one run. A bucket that accepts the index but no chunks also lets the successor start an epoch.
 
-**Open.** An outage that begins between the probe and the seal still stalls the successor. `test_restart_after_an_outage_during_the_last_upload_resumes` is the expected failure.
+An outage that begins after the probe has [its own entry](outage-during-the-last-upload.md).
 
 **Tests.** `test_shutdown_in_an_outage_trains_until_the_store_answers` and `test_restart_after_a_shutdown_in_an_outage_resumes` in `tests/scenarios/test_last_upload.py`.

@@ -12,6 +12,6 @@
 | The stopping launcher waits for its programs to return and upload. | A start may outlast `--drain-timeout`. Not built. |
 | Skip the upload only once the store has an error (built). | The tester's script resumes from the restored step in both of its variants. In an outage with status 503, the rollback takes 4 s. Each is one run with 3 groups on 3 cores of one machine. |
 
-**Cost.** A slow or hanging store delays the restart until the upload ends or fails, which is a known issue. After an error that no later request has cleared, the restored step is only on the disks until the job uploads again.
+**Cost.** A slow or hanging store delayed the restart until the upload ended or failed, which [a timeout now bounds](loop-restart-waited-for-the-store.md#a-slow-store). After an error that no later request has cleared, the restored step is only on the disks until the job uploads again.
 
-**Tests.** `test_restart_into_an_earlier_loop_waits_only_for_a_working_store` replaces `test_restart_into_an_earlier_loop_needs_no_store`, which had required that a working store gets no seal. `test_restart_into_an_earlier_loop_takes_under_a_minute` is the expected failure.
+**Tests.** `test_restart_into_an_earlier_loop_waits_only_for_a_working_store` replaces `test_restart_into_an_earlier_loop_needs_no_store`, which had required that a working store gets no seal.
