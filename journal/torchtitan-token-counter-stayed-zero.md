@@ -12,3 +12,5 @@ It is not saved, since a new entry would change the state of stored jobs. A proc
 **Cost.** None.
 
 **Test.** `test_job_equals_torchtitan_through_a_kill` compares the counter in each step, and fails on 0.6.0.
+
+**Remainder.** Each step now has the job's batch count as the metric `consumed_batch_count`, which is state, so every process has the total after `train()`. A last step of 0.6.0 lacks it. The test is `test_process_that_computes_no_step_has_the_token_count`.

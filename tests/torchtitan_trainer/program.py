@@ -21,6 +21,7 @@ import torchtitan.train
 from debug_models import narrow_debug_models
 from torch.distributed.tensor import DTensor, distribute_tensor
 from torchtitan.config import ConfigManager
+from torchtitan.hf_datasets.text_datasets import build_text_validation_dataloader
 
 import epochfence.torchtitan
 
@@ -72,7 +73,22 @@ class ReferenceTrainer(RecordingMixin, torchtitan.train.Trainer):
     def train(self):
         if self.parallel_dims.pp_enabled:
             self.discard_counts_of_shape_inference()
+        if self.job_config.validation.enable:
+            self.rebuild_validation_loader()
         super().train()
+
+    def rebuild_validation_loader(self):
+        """Each validation gets the samples of a newly started torchtitan process."""
+        validator, validate = self.validator, self.validator.validate
+        loader = validator.validation_dataloader
+
+        def validate_from_start(*arguments):
+            validator.validation_dataloader = build_text_validation_dataloader(
+                loader.dp_world_size, loader.dp_rank, self.tokenizer, self.job_config, True
+            )
+            validate(*arguments)
+
+        validator.validate = validate_from_start
 
     def discard_counts_of_shape_inference(self):
         """torchtitan's first bias update also counts the uninitialized tokens of that pass."""

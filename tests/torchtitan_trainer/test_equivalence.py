@@ -106,9 +106,7 @@ def test_job_equals_torchtitan_through_a_kill(workspace, case):
         logs, tensors = read_records(workspace.directory, group)
         assert group == 1 or logs.keys() == expected_logs.keys()
         for step, log in logs.items():
-            # As in torchtitan, a restart reads the validation samples from their start again.
-            keys = COMPARED_KEYS - {VALIDATION_KEY} if group == 1 else COMPARED_KEYS
-            for key in keys & expected_logs[step].keys():
+            for key in COMPARED_KEYS & expected_logs[step].keys():
                 assert log[key] == pytest.approx(expected_logs[step][key], rel=1e-4), (step, key)
             if not case.job_arguments:  # It counts the tokens of one data-parallel rank.
                 assert log["ntokens_seen"] == expected_logs[step]["ntokens_seen"]

@@ -1,4 +1,4 @@
-"""Known issues of a torchtitan process that starts after the job's last step is saved."""
+"""A torchtitan process that starts after the job's last step is saved."""
 
 import json
 import sys
@@ -11,7 +11,7 @@ PROGRAM = Path(__file__).with_name("unreported_step_program.py")
 
 
 def repeat_killed_job(workspace):
-    """Return `ntokens_seen` of the second process."""
+    """Return `ntokens_seen` of the second process, in batches."""
     _, quorum = workspace.start_service(1, "--heartbeat-timeout=60")
     environment = {
         "EPOCHFENCE_QUORUM": quorum,
@@ -22,9 +22,9 @@ def repeat_killed_job(workspace):
     command = (sys.executable, PROGRAM, CONFIG_OPTION)
     program = workspace.start_program(*command, environment=environment)
     assert program.process.wait(280) == 0, program.stderr
-    step, token_count = json.loads((workspace.directory / "counters.json").read_text())
+    step, batch_count = json.loads((workspace.directory / "counters.json").read_text())
     assert step == 2 and (workspace.directory / "logged-step-1").exists()
-    return token_count
+    return batch_count
 
 
 @mark_known_issue("only a process that has computed a step reports it")
@@ -33,6 +33,5 @@ def test_step_is_logged_after_a_kill_of_all_groups(workspace):
     check_promise((workspace.directory / "logged-step-2").exists())
 
 
-@mark_known_issue("only a computed step has the job's batch count")
 def test_process_that_computes_no_step_has_the_token_count(workspace):
-    check_promise(repeat_killed_job(workspace) > 0)
+    assert repeat_killed_job(workspace) == 2  # Each step has one batch.

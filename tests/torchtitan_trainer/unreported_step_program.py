@@ -33,7 +33,9 @@ def run_trainer(is_killed):
     trainer = Trainer(ConfigManager().parse_args([sys.argv[1], *options, "--metrics.log_freq=1"]))
     trainer.metrics_processor.logger.log = record_log
     trainer.train()
-    Path("counters.json").write_text(json.dumps([trainer.step, trainer.ntokens_seen]))
+    training = trainer.job_config.training
+    batch_count = trainer.ntokens_seen / (training.local_batch_size * training.seq_len)
+    Path("counters.json").write_text(json.dumps([trainer.step, batch_count]))
 
 
 os.environ.update(RANK="0", LOCAL_RANK="0", GLOO_SOCKET_IFNAME="lo")

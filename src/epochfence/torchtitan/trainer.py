@@ -23,9 +23,16 @@ from epochfence.torchtitan.load_balancing import (
     exclude_shape_inference,
     hide_loss_mesh,
 )
-from epochfence.torchtitan.streams import LoaderStream
+from epochfence.torchtitan.streams import LoaderStream, rewind_validation_loader
 
 Batch = tuple[dict[str, Any], Tensor]
+_BATCH_COUNT_METRIC = "consumed_batch_count"
+"""For a process that has not computed the last step. Steps of 0.6.0 lack it."""
+
+
+def _count_batches(step: Step) -> int:
+    """Return the batches of all groups, up to the end of `step`."""
+    return step.consumed_batch_count + step.batch_count
 
 
 class Trainer(torchtitan.train.Trainer):  # type: ignore[misc]
@@ -72,6 +79,8 @@ class Trainer(torchtitan.train.Trainer):  # type: ignore[misc]
         config, dims, parts = self.job_config, self.parallel_dims, self.model_parts
         self.checkpointer.load(step=config.checkpoint.load_step)
         validation.validate_components(self)
+        if config.validation.enable:
+            rewind_validation_loader(self.validator)
         model = parts[0] if len(parts) == 1 else nn.ModuleList(parts)
         self._expert_counts = ExpertCounts(model, dims.get_optional_mesh("loss"))
         if dims.pp_enabled:
@@ -106,6 +115,8 @@ class Trainer(torchtitan.train.Trainer):  # type: ignore[misc]
                 for profiler in filter(None, profilers):
                     profiler.step()
         self.step = self.lr_schedulers.schedulers[0].last_epoch
+        if (batch_count := replica.metrics.get(_BATCH_COUNT_METRIC)) is not None:
+            self.ntokens_seen = self._count_local_tokens(round(batch_count))
 
     def _create_stream(self, index: int, count: int) -> LoaderStream:
         return LoaderStream(
@@ -122,7 +133,7 @@ class Trainer(torchtitan.train.Trainer):  # type: ignore[misc]
         validation.validate_batch_count(
             step, config.training.global_batch_size, self.gradient_accumulation_steps
         )
-        self.step, self.ntokens_seen = step.index, self._count_local_tokens(step)
+        self.step, self.ntokens_seen = step.index, self._count_local_tokens(_count_batches(step))
         self.gc_handler.run(step.index)
         learning_rate = self.lr_schedulers.schedulers[0].get_last_lr()[0]
         losses, load_start = [], time.perf_counter()
@@ -171,18 +182,19 @@ class Trainer(torchtitan.train.Trainer):  # type: ignore[misc]
                     if parameter.grad is not None:
                         parameter.grad.mul_(step.batch_count)
         self._expert_counts.reduce_counts()
-        self.replica.accumulate_gradients(metrics={"loss": loss}, weight=weight)
+        metrics = {"loss": loss, _BATCH_COUNT_METRIC: _count_batches(step)}
+        self.replica.accumulate_gradients(metrics=metrics, weight=weight)
         return float(loss)
 
-    def _count_local_tokens(self, step: Step) -> int:
-        """Return one data-parallel rank's tokens in all groups, up to the end of `step`."""
+    def _count_local_tokens(self, batch_count: int) -> int:
+        """Return one data-parallel rank's tokens in `batch_count` batches."""
         training = self.job_config.training
-        batch_count = step.consumed_batch_count + step.batch_count
         return int(batch_count * training.local_batch_size * training.seq_len)
 
     def _log_step(self, step: Step, max_loss: float, learning_rate: float) -> None:
         dims = self.parallel_dims
-        token_count = self._count_local_tokens(step) * dims.dp_replicate * dims.dp_shard
+        local_count = self._count_local_tokens(_count_batches(step))
+        token_count = local_count * dims.dp_replicate * dims.dp_shard
         self.metrics_processor.log(
             step.index,
             self.replica.metrics["loss"],

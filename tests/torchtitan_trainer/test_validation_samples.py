@@ -1,7 +1,6 @@
-"""A known issue of torchtitan's validation on a part of its data."""
+"""torchtitan's validation on a part of its data."""
 
 import pytest
-from jobs.known_issues import check_promise, mark_known_issue
 from torchtitan_trainer.test_equivalence import (
     STEP_COUNT,
     VALIDATION,
@@ -12,9 +11,8 @@ from torchtitan_trainer.test_equivalence import (
 )
 
 
-@mark_known_issue("no step saves the position in the validation data")
 def test_restarted_group_validates_on_the_same_samples(workspace):
     run_case(workspace, Case(1, 1, 2, 1, VALIDATION))
     logs = (read_records(workspace.directory, group)[0] for group in (0, 1))
     survivor, restarted = (log[STEP_COUNT][VALIDATION_KEY] for log in logs)
-    check_promise(restarted == pytest.approx(survivor, rel=1e-6), (survivor, restarted))
+    assert restarted == pytest.approx(survivor, rel=1e-6)
