@@ -5,11 +5,12 @@ import pytest
 import torch
 from frameworks.script_job import ScriptJob, each_callback_mode
 from frameworks.test_lightning_scripts import Module
-from jobs.known_issues import check_promise, mark_known_issue
+from jobs.known_issues import check_promise, parametrize_trigger
 from torch.utils.data import DataLoader, Dataset, Subset
 
 from epochfence import ConfigurationError
 from epochfence.lightning import EpochfenceStrategy
+from epochfence.lightning.loader_values import LoaderCopies
 
 
 class LevelDataset(Dataset):
@@ -113,20 +114,88 @@ def test_resume_that_detaches_the_dataset_is_refused(tmp_path, load_mode, name):
     assert job.run_groups(load_mode="update")[0][0] == EXPECTED_WEIGHT
 
 
-@mark_known_issue("the loader is built before the job loads its state")
-def test_resume_restores_a_value_that_the_dataset_has_copied(tmp_path):
+@pytest.mark.parametrize("step_count", [6, 8])
+def test_resume_that_omits_the_copy_in_the_dataset_is_refused(tmp_path, step_count):
     job = ScriptJob(tmp_path, train_curriculum)
-    job.run_groups(load_mode="omit_dataset", max_steps=6)
-    ((weight, _),) = job.run_groups(load_mode="omit_dataset")
-    check_promise(weight == EXPECTED_WEIGHT, weight)
-
-
-@mark_known_issue("only the attributes of the loader's own dataset are compared")
-def test_resume_that_detaches_the_dataset_of_a_subset_is_refused_or_correct(tmp_path):
-    job = ScriptJob(tmp_path, train_curriculum)
-    job.run_groups(load_mode="assign_behind_subset", max_steps=6)
-    (result,) = job.run_groups(load_mode="assign_behind_subset")
-    if isinstance(result, str):
-        assert "replaces the attribute 'curriculum'" in result
+    job.run_groups(load_mode="omit_dataset", max_steps=step_count)
+    (result,) = job.run_groups(load_mode="omit_dataset")
+    if step_count == 8:  # The repeated epilogue assigns the copy.
+        assert result[0] == EXPECTED_WEIGHT
     else:
-        check_promise(result[0] == EXPECTED_WEIGHT, result)
+        assert "dataset.offset at 0, although 'offset' is 10" in result
+        assert job.run_groups(load_mode="update")[0][0] == EXPECTED_WEIGHT
+
+
+@pytest.mark.parametrize("step_count", [2, 6])
+def test_resume_that_detaches_the_dataset_of_a_subset_is_refused(tmp_path, step_count):
+    job = ScriptJob(tmp_path, train_curriculum)
+    job.run_groups(load_mode="assign_behind_subset", max_steps=step_count)
+    (result,) = job.run_groups(load_mode="assign_behind_subset")
+    assert "replaces the attribute 'curriculum'" in result
+    assert job.run_groups(load_mode="update")[0][0] == EXPECTED_WEIGHT
+
+
+def train_on_derived_copy(script, max_steps, factor):
+    """Its `load_state_dict` omits the dataset, which has `factor` times the saved level."""
+
+    class LevelData(lightning.LightningDataModule):
+        level, dataset = 0, LevelDataset({"level": 1}, 0)
+
+        def train_dataloader(self):
+            return DataLoader(self.dataset, 4)
+
+        def state_dict(self):
+            return {"level": self.level}
+
+        def load_state_dict(self, state):
+            self.level = state["level"]
+
+    class LevelModule(Module):
+        def training_step(self, batch, _):
+            return -self.weight * batch[0]
+
+        def on_train_epoch_end(self):
+            data.level += 1
+            data.dataset.offset = factor * data.level
+
+    module, data = LevelModule(), LevelData()
+    keywords = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False}
+    trainer = lightning.Trainer(strategy=EpochfenceStrategy(), max_steps=max_steps, **keywords)
+    try:
+        trainer.fit(module, datamodule=data)
+    except ConfigurationError as error:
+        return str(error)
+    return module.weight.item()
+
+
+@parametrize_trigger("factor", 1, 2, "only a value that equals an entry counts as its copy")
+def test_resume_that_omits_a_derived_value_is_refused_or_correct(tmp_path, factor):
+    job = ScriptJob(tmp_path, train_on_derived_copy)
+    job.run_groups(max_steps=6, factor=factor)
+    (result,) = job.run_groups(max_steps=8, factor=factor)
+    check_promise("dataset.offset" in str(result) or result == 8 + 4 * factor, result)
+
+
+def create_copies():
+    """Return the objects of a process that has saved a step with level 2."""
+    dataset, values = LevelDataset({}, 1), {}
+    copies = LoaderCopies({"dataset": dataset}, {"level": 1}, values)
+    dataset.offset = 2
+    copies.record_copies({"level": 2})
+    return dataset, copies, values
+
+
+def test_rollback_to_the_initial_state_finds_the_later_copy():
+    _, copies, values = create_copies()
+    values.clear()
+    copies.compare_copies({"level": 1})
+    assert "dataset.offset at 2" in copies.find_outdated_copy({"level": 1})
+
+
+@pytest.mark.parametrize("assigned_value", [2, 7])
+def test_copy_that_a_repeated_hook_or_a_load_assigns_is_accepted(assigned_value):
+    dataset, (*_, values) = LevelDataset({}, 1), create_copies()
+    copies = LoaderCopies({"dataset": dataset}, {"level": 1}, values)
+    copies.compare_copies({"level": 2})
+    dataset.offset = assigned_value
+    assert copies.has_outdated_copies and not copies.find_outdated_copy({"level": 2})

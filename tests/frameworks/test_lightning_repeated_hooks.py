@@ -44,11 +44,13 @@ class ScaledModule(Module):
     scale = 1.0
 
     def training_step(self, batch, _):
-        return {"loss": -self.weight * self.scale * Curriculum.scale, "weight": self.weight.item()}
+        loss, weight = -self.weight * self.scale * Curriculum.scale, self.weight.detach().clone()
+        outputs = {"weight": weight.item(), "is_large": weight > 1, "weights": weight.repeat(2)}
+        return {"loss": loss, **outputs}
 
 
 class LoggingCallback(AnnealingCallback):
-    """Its state exceeds the limit of the states that a job keeps for a repeated start hook."""
+    """Its state exceeds the limit of the entries that a job keeps for a repeated start hook."""
 
     def state_dict(self):
         return {"scale": self.scale, "log": "x" * MAX_TOTAL_BYTES}
@@ -60,7 +62,7 @@ class CountingCallback(lightning.Callback):
     batch_count = 0
 
     def on_train_epoch_start(self, _, module):
-        module.scale = 1 + self.batch_count
+        module.scale = 1.0 + self.batch_count
 
     def on_train_batch_end(self, *_):
         self.batch_count += 1
@@ -70,6 +72,39 @@ class CountingCallback(lightning.Callback):
 
     def load_state_dict(self, state):
         self.batch_count = state["batch_count"]
+
+
+class CountingCurriculumCallback(CountingCallback):
+    def on_train_epoch_start(self, *_):
+        Curriculum.scale = 1.0 + self.batch_count
+
+
+class CountingAnnealingCallback(CountingCallback):
+    """Its start hook changes a small and a large entry, and resets one that the batches change."""
+
+    scale, text = 1.0, "x" * MAX_TOTAL_BYTES
+
+    def on_train_epoch_start(self, *_):
+        Curriculum.scale = self.scale = self.scale / 2
+        self.batch_count, self.text = 0, self.text + "x"
+
+    def state_dict(self):
+        return {"scale": self.scale, "batch_count": self.batch_count, "text": self.text}
+
+    def load_state_dict(self, state):
+        vars(self).update(state)
+
+
+class PassiveCallback(AnnealingCallback):
+    """The module's start hook changes its state."""
+
+    on_train_epoch_start = lightning.Callback.on_train_epoch_start
+
+    def setup(self, _, module, stage):
+        def halve_scale():
+            Curriculum.scale = self.scale = self.scale / 2
+
+        module.on_train_epoch_start = halve_scale
 
 
 class CurriculumCallback(AnnealingCallback):
@@ -101,7 +136,17 @@ class ModuleCurriculumCallback(CurriculumCallback):
 
 class PreviousOutputCallback(lightning.Callback):
     def on_train_batch_end(self, _, module, outputs, *__):
-        module.scale = 1 / (1 + outputs["weight"])
+        module.scale = (1 + outputs["is_large"].item()) / (1 + outputs["weight"])
+
+
+class PreviousTensorCallback(lightning.Callback):
+    def on_train_batch_end(self, _, module, outputs, *__):
+        module.scale = 1 / (1 + outputs["weights"].sum().item())
+
+
+class PreviousBatchCallback(lightning.Callback):
+    def on_train_batch_end(self, _, module, outputs, batch, *__):
+        module.scale = 1 + batch.item()
 
 
 def train_scaled_module(script, callback_name, max_steps, options=None):
@@ -134,6 +179,24 @@ class TrainerAnnealingCallback(TrainerCallback, ExportableState):
 
     def state(self):
         return {"args": {}, "attributes": {"scale": self.scale}}
+
+
+class TrainerCountingCallback(TrainerCallback, ExportableState):
+    scale, step_count = 1.0, 0
+
+    def on_epoch_begin(self, *_, model, **__):
+        model.scale = 1.0 + self.step_count / 4
+
+    def on_step_end(self, *_, **__):
+        self.step_count += 1
+
+    def state(self):
+        return {"args": {}, "attributes": {"scale": self.scale, "step_count": self.step_count}}
+
+
+class TrainerCountingAnnealingCallback(TrainerCountingCallback):
+    def on_epoch_begin(self, *_, **__):
+        Curriculum.scale = self.scale = self.scale / 2
 
 
 class TrainerCurriculumCallback(TrainerCallback, ExportableState):
@@ -195,15 +258,26 @@ def check_resume(directory, function, **keywords):
     [
         "AnnealingCallback",
         "CurriculumCallback",
-        pytest.param("CountingCallback", marks=mark_known_issue("it gets the saved state")),
-        pytest.param("LoggingCallback", marks=mark_known_issue("its earlier state is not kept")),
+        "CountingCallback",
+        "LoggingCallback",
+        "CountingAnnealingCallback",
+        "PassiveCallback",
+        pytest.param("CountingCurriculumCallback", marks=mark_known_issue("it gets a later count")),
     ],
 )
 def test_resume_applies_the_change_of_an_epoch_start_once(tmp_path, name):
     check_resume(tmp_path, train_scaled_module, callback_name=name)
 
 
-@pytest.mark.parametrize("name", ["TrainerAnnealingCallback", "TrainerCurriculumCallback"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "TrainerAnnealingCallback",
+        "TrainerCurriculumCallback",
+        "TrainerCountingCallback",
+        "TrainerCountingAnnealingCallback",
+    ],
+)
 def test_resume_of_the_trainer_applies_the_change_of_an_epoch_start_once(tmp_path, name):
     check_resume(tmp_path, train_scaled_model, callback_name=name)
 
@@ -222,6 +296,13 @@ def test_resume_restores_an_attribute_that_derives_from_the_previous_loss(tmp_pa
     check_resume(tmp_path, train_scaled_module, callback_name="PreviousLossCallback")
 
 
-@mark_known_issue("the other outputs are those of a dry run")
-def test_resume_restores_an_attribute_that_derives_from_another_output(tmp_path):
-    check_resume(tmp_path, train_scaled_module, callback_name="PreviousOutputCallback")
+@pytest.mark.parametrize(
+    "name",
+    [
+        "PreviousOutputCallback",
+        "PreviousBatchCallback",
+        pytest.param("PreviousTensorCallback", marks=mark_known_issue("only numbers are saved")),
+    ],
+)
+def test_resume_restores_an_attribute_that_derives_from_another_output(tmp_path, name):
+    check_resume(tmp_path, train_scaled_module, callback_name=name)

@@ -24,6 +24,10 @@ _METADATA_FUNCTIONS = frozenset(
 _is_suspended = ContextVar("is_suspended", default=False)
 
 
+def is_framework_object(value: object) -> bool:
+    return type(value).__module__.startswith(_FRAMEWORK_PACKAGES)
+
+
 @contextmanager
 def suspend_hook_guard() -> Iterator[None]:
     """Wraps a framework's evaluation or writer, whose output a repeated hook skips."""
@@ -74,11 +78,15 @@ def _guard_call(hook_name: str, optimizers: Iterable[Optimizer]) -> Iterator[Non
     detector.check_reads()  # The hook may have caught the error.
 
 
+def has_program_hook(hook_name: str, owners: Iterable[object]) -> bool:
+    modules = (getattr(getattr(each, hook_name, None), "__module__", "") for each in owners)
+    return not all(str(module).startswith(_FRAMEWORK_PACKAGES) for module in modules)
+
+
 def guard_start_hooks(
     hook_name: str, owners: Iterable[object], optimizers: Iterable[Optimizer]
 ) -> AbstractContextManager[None]:
     """Wraps the calls of the method `hook_name` of `owners`, if the program defines one."""
-    modules = (getattr(getattr(each, hook_name, None), "__module__", "") for each in owners)
-    if all(str(module).startswith(_FRAMEWORK_PACKAGES) for module in modules):
+    if not has_program_hook(hook_name, owners):
         return nullcontext()
     return _guard_call(hook_name, optimizers)

@@ -1,7 +1,7 @@
 """Saves each callback's `state_dict()` with a step, and returns the callbacks to a saved step."""
 
 import copy
-from collections.abc import Iterator, Mapping, Set
+from collections.abc import Callable, Iterator, Mapping, Set
 from contextlib import AbstractContextManager, contextmanager, suppress
 from typing import Any
 
@@ -10,10 +10,13 @@ from lightning.pytorch.utilities.model_helpers import is_overridden
 
 from epochfence.errors import EpochfenceError, create_unsaved_change_error
 from epochfence.frameworks.epoch_start_states import (
+    compute_state_digest,
     copy_epoch_start_states,
+    revert_repeated_changes,
     store_epoch_start_states,
 )
 from epochfence.frameworks.loop import FrameworkLoop
+from epochfence.frameworks.start_hooks import is_framework_object
 from epochfence.lightning import checkpoints
 from epochfence.lightning.skipped_callbacks import SkippedCallbacks
 from epochfence.torch.checks.variables import SavedAttributes
@@ -96,24 +99,39 @@ class CallbackStates:
         """Wraps a warm-up."""
         return self._skipped.suspend_hooks(self._list_callbacks())
 
+    def _copy_program_states(self) -> dict[str, Any]:
+        """Omit the states of Lightning's own callbacks, which have no hook at an epoch's start."""
+        keys = {each.state_key for each in self._list_callbacks() if not is_framework_object(each)}
+        return {key: state for key, state in self._copy_states().items() if key in keys}
+
+    def _compute_digest(self, other_states: list[Any]) -> str:
+        states = [*self._copy_program_states().values(), *other_states]
+        return compute_state_digest(states) if states else ""
+
     @contextmanager
-    def track_epoch_start(self, epoch: int, *, is_repeated: bool) -> Iterator[None]:
-        """Wraps `on_train_epoch_start`. `is_repeated` means that a step of `epoch` is saved."""
-        if is_repeated:
-            saved_states = self._get_saved_states()
-            earlier_states = copy_epoch_start_states(self._loop.values, epoch, saved_states)
-            self._load_states(earlier_states)
+    def record_epoch_start(self, epoch: int, other_states: list[Any]) -> Iterator[None]:
+        """Wraps `on_train_epoch_start`, which may also read the saved `other_states`."""
+        earlier_states, loop = self._copy_program_states(), self._loop
+        with loop.epoch_start_numbers.record_numbers(epoch, self._compute_digest(other_states)):
             yield
-            self._load_states({key: saved_states[key] for key in earlier_states})
-            return
-        keys = {
-            callback.state_key
-            for callback in self._list_callbacks()
-            if is_overridden("on_train_epoch_start", callback)
-        }
-        earlier_states = {key: state for key, state in self._copy_states().items() if key in keys}
-        yield
-        store_epoch_start_states(self._loop.values, epoch, earlier_states, self._copy_states())
+        store_epoch_start_states(loop.values, epoch, earlier_states, self._copy_program_states())
+
+    @contextmanager
+    def repeat_epoch_start(
+        self, epoch: int, other_states: list[Any], repeat_hook: Callable[[], None]
+    ) -> Iterator[None]:
+        """Replaces `record_epoch_start` if a step of `epoch` is saved."""
+        saved_states, loop = self._get_saved_states(), self._loop
+        earlier_states = copy_epoch_start_states(loop.values, epoch, saved_states)
+        self._load_states(earlier_states)
+        with loop.epoch_start_numbers.restore_numbers(epoch, self._compute_digest(other_states)):
+            yield
+            results = self._copy_program_states()
+            if reverted := revert_repeated_changes(loop.values, epoch, saved_states, results):
+                earlier_states = {k: s for k, s in saved_states.items() if k in results} | reverted
+                self._load_states(earlier_states)
+                repeat_hook()
+        self._load_states({key: saved_states[key] for key in earlier_states})
 
     def load_states(self) -> None:
         self._load_states(self._get_saved_states())

@@ -8,13 +8,15 @@ import xxhash
 from lightning.pytorch import LightningDataModule
 from lightning.pytorch.utilities.model_helpers import is_overridden
 from torch import Tensor
-from torch.utils.data import DataLoader
+from torch.utils.data import DataLoader, Dataset
 
 from epochfence.errors import ConfigurationError
 from epochfence.frameworks.deferred_loads import DeferredLoads
 from epochfence.frameworks.snapshots import GeneratorSnapshot
+from epochfence.lightning.loader_values import LoaderCopies, iter_objects
 from epochfence.lightning.refusals import refuse_feature
 from epochfence.torch.auxiliary.json_values import format_value
+from epochfence.torch.data.loader_options import is_stream
 from epochfence.torch.determinism import seed_generators
 
 MAX_INITIAL_STATE_BYTES = 48 << 10
@@ -51,6 +53,7 @@ class DataModuleState:
 
     def __init__(self, datamodule: LightningDataModule, fit_loop: Any) -> None:
         self._datamodule, self._fit_loop = datamodule, fit_loop
+        self._loader_roots: dict[str, Any] = {}
         self.deferred_loads = DeferredLoads(self._call_load_hook)
         self._replaced_objects: dict[str, object] = {}
         """By attribute name, the first object that the program's `load_state_dict` has replaced."""
@@ -115,20 +118,53 @@ class DataModuleState:
                 if name in entries or any(value is entry for entry in entries.values()):
                     self._saved_names.add(name)
 
-    def check_loader(self, loader: DataLoader[Any]) -> None:
+    def attach_loader(self, loader: DataLoader[Any], values: dict[str, Any]) -> None:
+        """Call before the job loads its state. `values` is saved with each step."""
+        names = "dataset", "collate_fn", "sampler", "batch_sampler"
+        self._loader_roots = {name: getattr(loader, name) for name in names}
+        # The job restores a stateful stream itself, and its position differs between the groups.
+        is_stateful = is_stream(loader.dataset) and hasattr(loader.dataset, "load_state_dict")
+        roots = {"collate_fn": loader.collate_fn} if is_stateful else self._loader_roots
+        self._copies = LoaderCopies(roots, self.state_dict(), values)
+
+    def record_copies(self) -> None:
+        self._copies.record_copies(self.state_dict())
+
+    def compare_copies(self) -> None:
+        self._copies.compare_copies(self.state_dict())
+
+    def check_loader(self) -> None:
+        """Call before a step's batches. Refuses a loader that lacks a part of a loaded state."""
+        self._check_replaced_objects()
+        if self._copies.has_outdated_copies:
+            description = self._copies.find_outdated_copy(self.state_dict())
+            refuse_feature(
+                description,
+                f"a {type(self._datamodule).__name__}.load_state_dict that leaves the training "
+                f"loader's {description},",
+                "let it also assign that value in the existing loader, since train_dataloader() "
+                "is not called again, and repeat the command",
+            )
+
+    def _check_replaced_objects(self) -> None:
         """Refuse a loader that holds an object which a load has replaced by a different one."""
-        dataset = loader.dataset
-        for name, replaced in self._replaced_objects.items():
+        replaced_objects = {
+            name: replaced
+            for name, replaced in self._replaced_objects.items()
+            if not isinstance(replaced, int | float | str | None)
+        }
+        dataset = self._loader_roots["dataset"]
+        objects = iter_objects(self._loader_roots) if replaced_objects else ()
+        held_ids = {id(each) for _, each in objects} | {*map(id, _get_attributes(dataset).values())}
+        for name, replaced in replaced_objects.items():
             current = getattr(self._datamodule, name, replaced)
-            if replaced is dataset:
-                is_stale = _has_other_numbers(dataset, current)
+            if id(replaced) not in held_ids or id(current) in held_ids:
+                continue  # The attribute may select one of the loader's objects.
+            if isinstance(replaced, dict | list | Tensor) and replaced is not dataset:
+                is_stale = name in self._saved_names and _has_other_contents(replaced, current)
             else:
-                is_stale = (
-                    name in self._saved_names
-                    and isinstance(replaced, dict | list | Tensor)
-                    and any(replaced is each for each in _get_attributes(dataset).values())
-                    and _has_other_contents(replaced, current)
-                )
+                is_stale = isinstance(replaced, Dataset) or replaced is dataset
+                is_stale = is_stale and _has_other_numbers(replaced, current)
             refuse_feature(
                 is_stale,
                 f"a {type(self._datamodule).__name__}.load_state_dict that replaces the attribute "

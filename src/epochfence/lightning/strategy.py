@@ -236,7 +236,8 @@ class EpochfenceStrategy(SingleDeviceStrategy):
         assert self._driver is not None
         is_discarded = self._driver.is_batch_discarded
         with skip_repeated_writes() if is_discarded else nullcontext():
-            return super().training_step(*arguments, **keywords)
+            outputs = super().training_step(*arguments, **keywords)
+        return self._driver.track_outputs(outputs)
 
     def backward(self, closure_loss: Tensor, optimizer: Any, *args: Any, **kwargs: Any) -> Tensor:
         driver, module, precision = self._driver, self.lightning_module, self.precision_plugin

@@ -13,14 +13,16 @@ from typing import TYPE_CHECKING, Any
 import accelerate
 import transformers
 from torch.utils.data import DataLoader
-from transformers.trainer_callback import ExportableState, TrainerCallback, TrainerControl
+from transformers.trainer_callback import ExportableState, TrainerControl
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, has_length
 
 from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.frameworks.collectives import guard_collective_functions
 from epochfence.frameworks.devices import assign_member_device
 from epochfence.frameworks.epoch_start_states import (
+    compute_state_digest,
     copy_epoch_start_states,
+    revert_repeated_changes,
     store_epoch_start_states,
 )
 from epochfence.frameworks.loop import (
@@ -32,7 +34,11 @@ from epochfence.frameworks.loop import (
 from epochfence.frameworks.options import JobOptions, pop_flag
 from epochfence.frameworks.output import OutputWriter, read_record
 from epochfence.frameworks.snapshots import GeneratorSnapshot
-from epochfence.frameworks.start_hooks import guard_start_hooks, suspend_hook_guard
+from epochfence.frameworks.start_hooks import (
+    guard_start_hooks,
+    is_framework_object,
+    suspend_hook_guard,
+)
 from epochfence.frameworks.work_directory import WORK_DIRECTORY_NAME, lock_path
 from epochfence.member.replica import MAX_STEP
 from epochfence.system.paths import parse_local_path
@@ -239,11 +245,11 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         return [c for c in self.callback_handler.callbacks if isinstance(c, ExportableState)]
 
     def _copy_epoch_start_attributes(self) -> dict[str, Any]:
-        """Return those of the stateful callbacks that define `on_epoch_begin`, by their indexes."""
+        """Return those of the program's own stateful callbacks, by their indexes."""
         return {
             str(index): copy.deepcopy(callback.state()["attributes"])
             for index, callback in enumerate(self._list_stateful_callbacks())
-            if getattr(type(callback), "on_epoch_begin", None) is not TrainerCallback.on_epoch_begin
+            if not is_framework_object(callback)
         }
 
     @contextmanager
@@ -252,10 +258,11 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         yield
         store_epoch_start_states(values, epoch, earlier_states, self._copy_epoch_start_attributes())
 
-    def _load_epoch_start_attributes(self, loop: FrameworkLoop, epoch: int) -> None:
-        """The callbacks must have their saved attributes."""
-        values = loop.values if epoch else self._first_epoch_values
-        states = copy_epoch_start_states(values, epoch, self._copy_epoch_start_attributes())
+    def _compute_callback_digest(self) -> str:
+        states = self._copy_epoch_start_attributes()
+        return compute_state_digest(states) if states else ""
+
+    def _load_epoch_start_attributes(self, states: Mapping[str, Any]) -> None:
         for index, callback in enumerate(self._list_stateful_callbacks()):
             for name, value in states.get(str(index), {}).items():
                 setattr(callback, name, copy.deepcopy(value))
@@ -327,13 +334,23 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
 
     def _repeat_callbacks(self, loop: FrameworkLoop, event: str, step_index: int) -> None:
         """Repeat the call that followed step `step_index`, without logs, writes or changes."""
-        self._load_progress(loop)
         self._set_counters(step_index)
-        if event == "on_epoch_begin":
-            self._load_epoch_start_attributes(loop, step_index // self._epoch_step_count)
         with self._replace_attribute("_is_dry_run", True), loop.undo_changes():
             self._call_start_callbacks(loop, event, step_index)
         self.control.should_training_stop = self.control.should_epoch_stop = False
+
+    def _repeat_epoch_begin(self, loop: FrameworkLoop, epoch: int) -> None:
+        values = loop.values if epoch else self._first_epoch_values
+        self._load_progress(loop)
+        saved, step_index = self._copy_epoch_start_attributes(), epoch * self._epoch_step_count
+        self._load_epoch_start_attributes(copy_epoch_start_states(values, epoch, saved))
+        with loop.epoch_start_numbers.restore_numbers(epoch, self._compute_callback_digest()):
+            self._repeat_callbacks(loop, "on_epoch_begin", step_index)
+            results = self._copy_epoch_start_attributes()
+            if states := revert_repeated_changes(values, epoch, saved, results):
+                self._load_progress(loop)
+                self._load_epoch_start_attributes(states)
+                self._repeat_callbacks(loop, "on_epoch_begin", step_index)
 
     def _run_steps(self, loop: FrameworkLoop, model: Any) -> None:
         """Continue from the job's step, until its end or the next discontinuity."""
@@ -351,9 +368,10 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         if not loop.is_warmup and epoch != self._started_epoch:
             self._started_epoch = epoch
             loop.end_epoch()
-            self._repeat_callbacks(loop, "on_epoch_begin", epoch * self._epoch_step_count)
+            self._repeat_epoch_begin(loop, epoch)
             self._begin_dataset_epoch(loop, epoch)
         if loop.has_epilogue:
+            self._load_progress(loop)
             self._repeat_callbacks(loop, "on_step_begin", loop.completed_index - 1)
             loop.expose_zero_gradients()
         has_computed = False
@@ -386,7 +404,10 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         if epoch and not offset and not loop.is_warmup:
             self._started_epoch = epoch
             loop.end_epoch()
-            with self._record_epoch_start(loop.values, epoch):
+            with (
+                self._record_epoch_start(loop.values, epoch),
+                loop.epoch_start_numbers.record_numbers(epoch, self._compute_callback_digest()),
+            ):
                 self._call_start_callbacks(loop, "on_epoch_begin", loop.completed_index)
             self._begin_dataset_epoch(loop, epoch)
         while True:
