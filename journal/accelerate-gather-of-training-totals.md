@@ -12,3 +12,6 @@
 program needs no collective there. The functions are checked through their module's `PartialState`. See [a later decision](framework-remaining-wrong-results.md).
 
 **Test.** `test_gather_of_a_training_total_is_refused`.
+
+**Inside an evaluation.** `gather_for_metrics` now refuses a tensor that shares its memory with the latest training batch or its loss, unless an evaluation's batch does too. A computed value stays open: following it needs a mode around every operation, and ends at the first `item()`.
+Comparing the groups' results has no channel after the last step. The tests are in `test_known_framework_programs.py`.

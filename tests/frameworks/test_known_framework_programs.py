@@ -1,5 +1,6 @@
 """Known issues in which a framework's program gets one group's value, or is refused."""
 
+import pytest
 import torch
 from frameworks.script_job import ScriptJob
 from frameworks.test_accelerate_scripts import Training
@@ -10,50 +11,69 @@ from torch.utils.data import DataLoader
 from epochfence import ConfigurationError
 
 
-def gather_in_evaluation(script, is_training_value):
+def gather_in_evaluation(script, name):
     training = Training(script)
     accelerator = training.accelerator
     training.loader.dataset.copy_(torch.arange(20.0)[:, None])
     validation = accelerator.prepare(DataLoader(torch.ones(2), 2))
     for _ in training.iter_epochs(1):
         for batch in training.loader:
-            accelerator.backward(-training.model(batch).mean())
+            accelerator.backward(loss := -training.model(batch).mean())
             training.optimizers[0].step()
             training.model.zero_grad()
         for samples in validation:
-            values = accelerator.gather_for_metrics(batch if is_training_value else samples)
+            choices = {"samples": samples, "batch": batch, "loss": loss.detach(), "sum": batch + 1}
+            try:
+                values = accelerator.gather_for_metrics(choices[name])
+            except ConfigurationError as error:
+                return str(error)
     return values.tolist()
 
 
-@parametrize_trigger("is_training_value", False, True, "a tensor does not show its origin")
-def test_gathered_value_is_equal_in_all_groups(tmp_path, is_training_value):
-    job = ScriptJob(tmp_path, gather_in_evaluation, 2)
-    first, second = job.run_groups(is_training_value=is_training_value)
+@parametrize_trigger("name", "samples", "sum", "a computed tensor does not show its origin")
+def test_gathered_value_is_equal_in_all_groups(tmp_path, name):
+    first, second = ScriptJob(tmp_path, gather_in_evaluation, 2).run_groups(name=name)
     check_promise(first == second, (first, second))
+    assert name != "samples" or first == [1, 1]
 
 
-def draw_in_evaluation(script, is_inside_step):
+@pytest.mark.parametrize("name", ["batch", "loss"])
+def test_gathering_a_training_tensor_in_an_evaluation_is_refused(tmp_path, name):
+    first, second = ScriptJob(tmp_path, gather_in_evaluation, 2).run_groups(name=name)
+    assert first == second and "read accelerator.mean_loss" in first
+
+
+def draw_in_evaluation(script, position):
+    """Return the evaluation's last random number, and those of the last step's micro-batches."""
     training = Training(script, step_count=4, gradient_accumulation_steps=2)
-    accelerator = training.accelerator
+    accelerator, numbers = training.accelerator, {}
     validation = accelerator.prepare(DataLoader(torch.ones(1)))
+
+    def evaluate_model():
+        for _ in zip(validation, validation, strict=True):
+            numbers["evaluation"] = torch.rand(()).item()
+
     for _ in training.iter_epochs(1):
         for batch in training.loader:
             with accelerator.accumulate(training.model):
+                if position == "before the batch" and not accelerator.sync_gradients:
+                    training.model.eval()
+                    evaluate_model()
+                    training.model.train()
+                numbers[str(accelerator.sync_gradients)] = torch.rand(()).item()
                 accelerator.backward(-training.model(batch).mean())
                 training.optimizers[0].step()
                 training.optimizers[0].zero_grad()
-            if accelerator.sync_gradients != is_inside_step:
-                for _ in validation:
-                    number = torch.rand(()).item()
-    return number
+            if position == ("after the step" if accelerator.sync_gradients else "inside the step"):
+                evaluate_model()
+    return numbers.pop("evaluation"), [*numbers.values()]
 
 
-@parametrize_trigger("is_inside_step", False, True, "it continues the generators of its own batch")
-def test_accelerate_evaluation_draws_equal_numbers_in_all_groups(tmp_path, is_inside_step):
-    first, second = ScriptJob(tmp_path, draw_in_evaluation, 2).run_groups(
-        is_inside_step=is_inside_step
-    )
-    check_promise(first == second, (first, second))
+@pytest.mark.parametrize("position", ["after the step", "inside the step", "before the batch"])
+def test_accelerate_evaluation_draws_equal_numbers_in_all_groups(tmp_path, position):
+    first, second = ScriptJob(tmp_path, draw_in_evaluation, 2).run_groups(position=position)
+    assert first[0] == second[0]
+    assert len({*first[1], *second[1]}) == 4
 
 
 def train_loss_module(script, is_submodule):
