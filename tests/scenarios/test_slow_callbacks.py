@@ -85,6 +85,14 @@ def test_hung_callbacks_are_detected_while_a_minority_waits_in_a_barrier(hung_gr
     check_promise(count_removals(job) == len(hung_groups))
 
 
+@parametrize_trigger("callback_seconds", 0, TIMEOUT_SECONDS, "a slow callback looks the same")
+def test_hang_of_all_groups_is_detected_at_the_job_wide_limit(callback_seconds):
+    """With the trigger, `test_slow_callback_of_all_groups_removes_none` sends equal heartbeats."""
+    job = start_training_job(3, 1)
+    report_callbacks(job, range(3), 0, JOB_HANG_SECONDS + 1, callback_seconds)
+    check_promise(count_removals(job) == 3)
+
+
 def test_leader_forwards_the_callback_time_of_its_rank():
     table = create_rank_table()
     for seconds in (TIMEOUT_SECONDS, 0.0):
