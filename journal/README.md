@@ -205,6 +205,11 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A DataModule's load detached its dataset](lightning-load-detached-dataset.md)
 - [A loader kept its DataModule's initial state after a resume](lightning-loader-kept-initial-state.md)
 - [A repeated start hook saw the later state of its callback](repeated-start-hook-saw-later-state.md)
+- [Repeated hooks get entries, numbers and outputs of the saved step](repeated-hooks-get-saved-results.md)
+- [A loader's copies of a DataModule's state are tracked](lightning-loader-copies.md)
+- [An Accelerate evaluation inside a step drew its group's random numbers](accelerate-evaluation-differed-between-groups.md)
+- [torchtitan's groups validated on different samples](torchtitan-validation-position.md)
+- [Framework bugs that stay open in 0.7.0](framework-bugs-that-stay-open.md)
 - [A repeated start hook lost a later change of its callback](repeated-start-hook-lost-later-change.md)
 - [A repeated `on_train_batch_end` assigned from a dry run's loss](repeated-batch-end-saw-dry-run-loss.md)
 - [A loader did not follow its DataModule's saved state](lightning-loader-missed-datamodule-state.md)
