@@ -115,6 +115,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [An exchanged machine never brought its vote back](exchanged-disk-never-returned.md)
 - [A member's early signal ended the sibling launcher](early-signal-ended-sibling.md)
 - [A partly drained machine kept a spare out of a stalled job](drained-group-blocked-a-spare.md)
+- [The pool exchanged a partly drained machine too early, or never](drained-machine-was-exchanged-too-early.md)
 - [The link deadline only ever exchanged one end of a link](link-deadline-exchanged-one-end.md)
 - [The warm-up check hid the duration of the first computation](check-hid-the-first-computation.md)
 - [A signal at the end of a stage ended the healthy sibling launcher](signal-at-stage-end-ended-sibling.md)

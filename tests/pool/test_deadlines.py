@@ -4,14 +4,15 @@ import dataclasses
 
 import pytest
 from jobs.known_issues import check_promise, parametrize_trigger
-from pool.test_assignments import create_record, start_training
+from pool.test_assignments import ScriptedPool, create_record, start_training
 from pool.test_positions import remove_group_from_view
 from scenarios.scripted_job import recover_job
 from scenarios.test_partitions import PartitionedJob
 
 from epochfence.pool import deadlines
 from epochfence.pool.machine import DISK_WAIT_SECONDS
-from epochfence.pool.view import GroupView
+from epochfence.pool.view import GroupView, JobView
+from epochfence.protocol.pool import PoolShape
 from epochfence.quorum.pool_view import create_job_view
 
 STALLED_SECONDS = deadlines.STALLED_START_SECONDS
@@ -221,3 +222,42 @@ def test_partly_drained_machine_is_exchanged_only_in_a_stall_with_a_spare(
     pool.update_report("m1", program_phase="drained")
     pool.run_for(deadlines.DRAINED_SECONDS + 2)
     assert find_holder(pool, 1) == ("s0" if (min_replicas, spare_count) == (4, 1) else "m1")
+
+
+def start_with_two_groups_per_machine(min_replicas, drained_names, connected_groups):
+    """Machines m0 and m1 run four groups, of which only `connected_groups` have the state."""
+    members = {group: GroupView("round", True) for group in range(4)}
+    view = JobView(4, min_replicas, "job", (0, 5), True, groups=members, member_count=4)
+    pool = ScriptedPool(view)
+    pool.shape = PoolShape(1, 2)
+    for name, position in {"m0": 0, "m1": 1, "s0": None, "s1": None}.items():
+        pool.connect_machine(create_record(name, position), launcher_id="round", has_trained=True)
+    pool.has_fixed_launcher_ids = True
+    pool.run_for(5)
+    for name in drained_names:
+        pool.update_report(name, program_phase="drained")
+    pool.view = dataclasses.replace(
+        view,
+        groups={group: members[group] for group in connected_groups},
+        member_count=len(connected_groups),
+        head_holders=frozenset(connected_groups),
+    )
+    return pool
+
+
+@pytest.mark.parametrize("min_replicas", [3, 4])
+def test_partly_drained_machine_stays_while_the_other_groups_heal_from_it(min_replicas):
+    pool = start_with_two_groups_per_machine(min_replicas, ["m0"], connected_groups=[1])
+    for group in (2, 3):
+        set_group_view(pool, group, GroupView("round", is_member=False))
+    pool.run_for(3 * deadlines.DRAINED_SECONDS)
+    assert find_holder(pool, 0) == "m0"
+    pool.view = dataclasses.replace(pool.view, head_holders=frozenset({1, 2, 3}))
+    pool.run_for(2)
+    assert pool.get_positions()["m0"] == (0 if min_replicas == 3 else None)
+
+
+def test_one_of_two_partly_drained_machines_is_exchanged_and_the_other_stays_as_its_source():
+    pool = start_with_two_groups_per_machine(4, ["m0", "m1"], connected_groups=[1, 3])
+    pool.run_for(3 * deadlines.DRAINED_SECONDS)
+    assert [pool.get_positions()[name] for name in ("m0", "m1")] == [None, 1]

@@ -17,6 +17,7 @@ ASSIGNMENT_SECONDS = 40.0
 LINK_SECONDS = 30.0
 DRAINED_SECONDS = 10.0
 """A stalled job waits this long for a machine that has both drained and running groups."""
+_DRAINED_REASON = "the stalled job has lacked its drained group"
 STALLED_START_SECONDS = 120.0
 """A start may take at least this long while a job that has been training waits for it."""
 START_SECONDS = 300.0
@@ -41,6 +42,32 @@ def _get_suspicion(machine: Machine) -> tuple[object, ...]:
     """The maximum is replaced first. The team's first position has its vote, and so comes last."""
     has_trained = machine.position in machine.report.record.recorded_epochs
     return machine.expired_at is None, not has_trained, machine.position
+
+
+def _list_groups(machine: Machine, view: JobView) -> range:
+    """Return the groups of the machine's position."""
+    if machine.position is None:
+        return range(0)
+    indexes = machine.report.shape.get_groups(machine.position)
+    return range(indexes.start, min(indexes.stop, view.group_count))
+
+
+def _needs_drained_groups(teams: Mapping[int, Sequence[Machine]], view: JobView) -> bool:
+    """Return whether the job stays stalled even once all its other groups have joined."""
+    drained = [team[0] for team in teams.values() if team[0].report.program_phase == "drained"]
+    absent_count = sum(i not in view.groups for each in drained for i in _list_groups(each, view))
+    is_stalled = view.is_recovered and not view.is_training
+    return is_stalled and view.group_count - absent_count < view.min_replicas
+
+
+def _is_only_source(first: int, teams: Mapping[int, Sequence[Machine]], view: JobView) -> bool:
+    """Return whether the job has other groups, and none can heal without this team."""
+    sources = {
+        index
+        for index, team in teams.items()
+        if not view.head_holders.isdisjoint(_list_groups(team[0], view))
+    }
+    return sources == {first} and len(_list_groups(teams[first][0], view)) < view.group_count
 
 
 class ProgressDeadlines:
@@ -68,20 +95,18 @@ class ProgressDeadlines:
         teams: Mapping[int, Sequence[Machine]],
         view: JobView,
         start_timeouts: tuple[float, float],
+        needs_drained_groups: bool,
     ) -> _Delay | None:
         team = teams[first]
-        shape = team[0].report.shape
-        indexes = shape.get_groups(first)
-        indexes = range(indexes.start, min(indexes.stop, view.group_count))
+        shape, indexes = team[0].report.shape, _list_groups(team[0], view)
         if not indexes or not view.closed_groups.isdisjoint(indexes):
             return None
         if unsettled := [machine for machine in team if not machine.is_settled]:
             reason = "its launcher has not accepted its position"
             return _Delay(reason, unsettled, ASSIGNMENT_SECONDS, ASSIGNMENT_SECONDS)
         # The stall refuses the other groups' drains. Unlike a forced one, this keeps their disks.
-        if team[0].report.program_phase == "drained" and view.is_recovered and not view.is_training:
-            reason = "the stalled job has lacked its drained group"
-            return _Delay(reason, team, DRAINED_SECONDS, DRAINED_SECONDS)
+        if team[0].report.program_phase == "drained" and needs_drained_groups:
+            return _Delay(_DRAINED_REASON, team, DRAINED_SECONDS, DRAINED_SECONDS)
         groups = [view.groups.get(index) for index in indexes]
         if failed := [group for group in groups if group and group.has_failed_links]:
             tied = {shape.find_position(peer, 0) for group in failed for peer in group.tied_peers}
@@ -145,7 +170,12 @@ class ProgressDeadlines:
         self._review_departures(view, elapsed_seconds)
         self._stalled_seconds = 0.0 if view.is_training else self._stalled_seconds + elapsed_seconds
         teams, timeouts = self._list_teams(), self._get_start_timeouts(view)
-        delays = {f: d for f in teams if (d := self._find_delay(f, teams, view, timeouts))}
+        needs_drained_groups = _needs_drained_groups(teams, view)
+        delays = {
+            first: delay
+            for first in teams
+            if (delay := self._find_delay(first, teams, view, timeouts, needs_drained_groups))
+        }
         previous, self._delays = self._delays, {}
         for first, delay in delays.items():
             key = (frozenset(machine.id for machine in teams[first]), delay.reason)
@@ -163,7 +193,8 @@ class ProgressDeadlines:
             for first, team in teams.items()
         )
         is_alone = len(teams) == 1 and any(m.report.has_trained for m in self._table.iter_present())
-        is_common = len(delays) > max(connected_count, view.is_recovered and is_alone)
+        fault_count = sum(delay.reason != _DRAINED_REASON for delay in delays.values())
+        is_common = fault_count > max(connected_count, view.is_recovered and is_alone)
         spare_count = self._table.count_spares() if delays else 0
         for first, delay in delays.items():
             if any(each.position is None for each in delay.suspects):
@@ -175,6 +206,8 @@ class ProgressDeadlines:
                 machine.detail = machine.detail or text * (seconds >= DETAIL_SECONDS)
             elif is_common:
                 machine.detail = f"{text}; not replaced, since most groups do not train either"
+            elif delay.reason == _DRAINED_REASON and _is_only_source(first, teams, view):
+                machine.detail = f"{text}; not replaced until another group has its state"
             elif spare_count <= 0:
                 machine.detail = f"{text}; not replaced, since the pool has no spare"
             elif may_replace:

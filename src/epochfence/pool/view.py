@@ -60,6 +60,8 @@ class JobView:
     """The recovered job stalls for a vote or for stripes that no connected group has."""
     silent_members: frozenset[int] = frozenset()
     """These members have not reached a new term yet, and may train under the old one."""
+    head_holders: frozenset[int] = frozenset()
+    """These groups have the newest step in memory, and so can be the sources of a heal."""
 
     @property
     def is_training(self) -> bool:

@@ -44,7 +44,9 @@ def _is_heal_advancing(state: JobState, group: Group) -> bool:
 def create_job_view(state: JobState, standby_address: Address | None) -> JobView:
     job = state.job or (state.epoch.job if state.epoch else None)
     epoch, unreachable = state.epoch, find_unreachable_groups(state)
-    has_source = state.is_recovered and bool(get_head_holders(state))
+    holders = (
+        frozenset(g.id for g in get_head_holders(state)) if state.is_recovered else frozenset()
+    )
     groups = {
         group.id: GroupView(
             group.session.hello.launcher_id,
@@ -55,7 +57,7 @@ def create_job_view(state: JobState, standby_address: Address | None) -> JobView
             else None,
             group.session.heartbeat.busy_rank if group.role is Role.HUNG else None,
             group.id in unreachable and not _is_heal_advancing(state, group),
-            has_source and group.heal.transfer is not None and group.heal.idle_since is not None,
+            bool(holders) and group.heal.transfer is not None and group.heal.idle_since is not None,
             tuple(
                 peer
                 for peer in sorted(unreachable.get(group.id, ()))
@@ -100,4 +102,5 @@ def create_job_view(state: JobState, standby_address: Address | None) -> JobView
         silent_members=frozenset(
             g.id for g in state.get_members() if is_new_term and g.id not in groups
         ),
+        head_holders=holders,
     )
