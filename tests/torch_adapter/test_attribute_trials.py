@@ -22,6 +22,7 @@ from jobs.known_issues import (
     parametrize_trigger,
 )
 from torch import nn
+from torch.overrides import BaseTorchFunctionMode, _get_current_function_mode_stack
 from torch.utils.checkpoint import checkpoint
 from torch_adapter.test_differential import Program
 from torch_adapter.test_module_attributes import ScaledProgram
@@ -490,7 +491,8 @@ def test_state_with_the_record_of_release_0_6_resumes(tmp_path, monkeypatch):
 def test_trial_leaves_the_values_of_the_process(tmp_path):
     (program := LoggedStatistics()).run_job(tmp_path, 3)
     warmups, trial = [(0.0, 0), (0.0, 1)], (0.0, 0)
-    assert program.log_lines == [*warmups, trial, (0.0, 2), trial, (0.0, 3), trial, (0.9, 4)]
+    steps = [line for step in [(0.0, 2), (0.0, 3), (0.9, 4)] for line in (step, trial, step)]
+    assert program.log_lines == [*warmups, *steps]
 
 
 class FailingInTrial(FlagOfProgramVariable):
@@ -565,15 +567,15 @@ def test_job_gets_the_results_of_the_step_and_not_of_its_trial(tmp_path, accumul
         return
     with open_replica(tmp_path, program) as replica:
         run_steps(replica)
+    warmup_count = 1 if accumulate else 2  # A preview precedes the trial.
     assert computations[4:] == [
-        (3, False),
-        (3, False),
-        (4, True),
+        *[(3, False)] * 2,
+        *[(4, True)] * warmup_count,
         (4, False),
-        (5, True),
+        *[(5, True)] * warmup_count,
         (5, False),
     ]
-    assert counts[3:] == [1, 1, 2, 2, 3, 3, 4]
+    assert counts[3:] == [1, 1, 2, *[2] * warmup_count, 3, *[3] * warmup_count, 4]
     assert_plain_result(model.state_dict(), Program, 5)
 
 
@@ -670,7 +672,7 @@ def test_break_saves_the_weight_and_the_metrics_of_its_trial(tmp_path):
     assert run_job("trials") == run_job("declared", derived_attributes=["model.total"])
 
 
-def test_break_saves_no_metric_that_its_trial_computes_from_a_reset_attribute(tmp_path, caplog):
+def test_break_saves_no_metric_that_its_trial_computes_from_a_reset_attribute(tmp_path):
     (program := Program()).model.total = 0
     with open_replica(tmp_path, program) as replica:
         for step in replica.iter_steps(20):
@@ -680,8 +682,8 @@ def test_break_saves_no_metric_that_its_trial_computes_from_a_reset_attribute(tm
             if step.index >= 7:
                 break
         assert replica.wait_for_saved_step() == 7
-        assert replica.metrics == pytest.approx({"index": 7, "total": float("nan")}, nan_ok=True)
-    assert "step 7 has NaN for the metrics 'total':" in caplog.text
+        total = sum(0.9**index for index in range(9))  # The job begins with two warm-ups.
+        assert replica.metrics == pytest.approx({"index": 7, "total": total})
 
 
 ATTRIBUTE_METRICS = {
@@ -691,8 +693,8 @@ ATTRIBUTE_METRICS = {
 
 
 @pytest.mark.parametrize("name", ATTRIBUTE_METRICS)
-@parametrize_trigger("derived", ["model.last_index"], [], "earlier trials had the same metric")
-def test_break_saves_the_metric_of_its_step_or_nan(tmp_path, name, derived):
+@pytest.mark.parametrize("derived", [["model.last_index"], []])
+def test_break_saves_the_metric_of_its_step(tmp_path, name, derived):
     (program := Program()).model.last_index = 0
     compute_metric = ATTRIBUTE_METRICS[name]
     with open_replica(tmp_path, program, derived_attributes=derived) as replica:
@@ -706,10 +708,10 @@ def test_break_saves_the_metric_of_its_step_or_nan(tmp_path, name, derived):
         assert replica.wait_for_saved_step() == 7
         value = replica.metrics["value"]
     expected = pytest.approx(compute_metric(6, 7), rel=1e-6)
-    check_promise(math.isnan(value) or value == expected, value)
+    assert value == expected
 
 
-@parametrize_trigger("first_index", 8, 7, "no step is compared with the trial of a break")
+@pytest.mark.parametrize("first_index", [7, 8])
 def test_break_saves_no_gradient_that_depends_on_a_reset_attribute(tmp_path, first_index):
     def run_job(name, **options):
         (program := Program()).model.last_index = 0
@@ -725,7 +727,7 @@ def test_break_saves_no_gradient_that_depends_on_a_reset_attribute(tmp_path, fir
         return {name: value.tolist() for name, value in program.model.state_dict().items()}
 
     expected = run_job("declared", derived_attributes=["model.last_index"])
-    check_promise(run_job("trials") == expected)
+    assert run_job("trials") == expected
 
 
 def read_new_attribute(model, step):
@@ -737,21 +739,94 @@ def read_new_attribute(model, step):
 UNUSABLE_TRIALS = {
     "is_warmup": {"begin_step": lambda _, step: step.is_warmup},
     "state_dict": {"end_step": lambda model, _: model.state_dict()},
+    "parameters": {"end_step": lambda model, _: [each.clone() for each in model.parameters()]},
     "new_attribute": {"begin_step": read_new_attribute},
 }
 
 
 @pytest.mark.parametrize("name", UNUSABLE_TRIALS)
-def test_break_submits_no_trial_that_may_differ_from_its_step(tmp_path, caplog, name):
-    saved_step, state = break_in_trial(tmp_path, **UNUSABLE_TRIALS[name])
-    assert saved_step == 6 and "step 7 is not saved" in caplog.text
-    assert_plain_result(state, Program, 6)
+def test_break_submits_no_trial_that_may_differ_from_its_step(tmp_path, name):
+    with pytest.raises(ConfigurationError, match=r"step 7 is not saved.*`not step\.is_warmup`"):
+        break_in_trial(tmp_path, **UNUSABLE_TRIALS[name])
+    delete_refusal(tmp_path)
+    assert_plain_result(Program().run_job(tmp_path, 1), Program, 6)
 
 
 @parametrize_trigger("derived", ["model.total"], [], "the trial may have skipped a part of step 7")
 def test_break_at_an_index_saves_a_step_that_reads_is_warmup(tmp_path, derived):
     options = UNUSABLE_TRIALS["is_warmup"]
-    check_promise(break_in_trial(tmp_path, derived_attributes=derived, **options)[0] == 7)
+    try:
+        assert break_in_trial(tmp_path, derived_attributes=derived, **options)[0] == 7
+    except ConfigurationError as error:
+        assert "step 7 is not saved" in str(error)
+        raise BrokenPromiseError(error) from error
+
+
+@pytest.mark.parametrize("loop_count", [1, 2])
+def test_break_in_a_trial_of_several_batches_is_refused_unless_a_loop_follows(tmp_path, loop_count):
+    (program := Program()).model.total = 0
+    refusal = pytest.raises(ConfigurationError, match="step 7 is not saved")
+    with refusal if loop_count == 1 else nullcontext(), open_replica(tmp_path, program) as replica:
+        for _ in range(loop_count):
+            for step in replica.iter_steps(20, accumulate=True):
+                program.model.total = 0.9 * program.model.total + 1
+                for _ in step.batch_indexes:
+                    replica.backward(program.model(torch.rand(3)).sum())
+                replica.submit_gradients()
+                if step.index >= 7:
+                    break
+        assert replica.wait_for_saved_step() == 5 + loop_count
+
+
+class GuardedAssignmentBesideStatistic(ScaledProgram):
+    """Only the first computation of step 6, which is a warm-up, assigns the temperature."""
+
+    phase, is_after_forward = 0, False
+
+    def run_step(self, index, apply_gradients):
+        def finish_step():
+            self.assign_temperature(index)
+            apply_gradients()
+
+        self.model.mean = 0.9 * getattr(self.model, "mean", 0) + 1
+        if not self.is_after_forward:
+            self.assign_temperature(index)
+        super().run_step(index, finish_step)
+
+    def begin_step(self, index): ...
+
+    def assign_temperature(self, index):
+        if self.phase != index // 6:
+            self.phase, self.model.temperature = index // 6, 0.5
+
+
+class GuardedAssignmentAfterForward(GuardedAssignmentBesideStatistic):
+    is_after_forward = True
+
+
+@pytest.mark.parametrize("derived", [[], ["model.temperature"]])
+@pytest.mark.parametrize("has_previews", [False, True])
+def test_step_that_lacks_an_undone_assignment_is_refused(
+    tmp_path, monkeypatch, derived, has_previews
+):
+    create_program = GuardedAssignmentBesideStatistic
+    if not has_previews:  # As in a group of several ranks.
+        monkeypatch.setattr(step_trials, "MAX_UNUSABLE_PREVIEW_COUNT", 0)
+    with pytest.raises(ConfigurationError, match=r"step 6 assigns model\.temperature only in"):
+        create_program().run_job(tmp_path, 9, derived_attributes=derived)
+    delete_refusal(tmp_path)
+    names = ["model.temperature", "model.mean"]
+    actual = create_program().run_job(tmp_path, 9, derived_attributes=names)
+    assert_plain_result(actual, create_program, 9)
+
+
+@parametrize_trigger("preview_limit", 2, 0, "a trial's values may stem from its reset attributes")
+def test_undone_assignment_reaches_the_later_steps(tmp_path, monkeypatch, preview_limit):
+    monkeypatch.setattr(step_trials, "MAX_UNUSABLE_PREVIEW_COUNT", preview_limit)
+    program = GuardedAssignmentAfterForward()
+    actual = program.run_job(tmp_path, 9, derived_attributes=["model.temperature"])
+    check_promise(program.model.temperature == 0.5)
+    assert_plain_result(actual, GuardedAssignmentAfterForward, 9)
 
 
 def read_saved_state(replica, model):
@@ -762,6 +837,8 @@ def read_saved_state(replica, model):
 STATE_READERS = {
     "use_saved_state": read_saved_state,
     "state_dict": lambda _, model: model[1].state_dict(),
+    "parameters": lambda _, model: [each.detach().clone() for each in model.parameters()],
+    "data": lambda _, model: torch.cat([model[0].bias.data, model[1].bias.data]),
     "deepcopy": lambda _, model: copy.deepcopy(model).state_dict(),
     "pickle": lambda _, model: pickle.loads(pickle.dumps(model)).state_dict(),
 }
@@ -796,6 +873,43 @@ def test_break_after_a_read_of_the_previous_state_is_refused(tmp_path, name):
     delete_refusal(tmp_path)
     actual = run_until_break(tmp_path, [7], copy_saved_model, derived_attributes=["model.total"])
     assert_plain_result(actual, Program, 7)
+
+
+def test_break_after_a_use_of_metadata_saves_its_step(tmp_path):
+    def use_metadata(_, model):
+        model.zero_grad()
+        with torch.device("cpu"):
+            return [(each.shape, each.numel(), each.requires_grad) for each in model.parameters()]
+
+    run_until_break(tmp_path, [7], use_metadata)
+    assert not _get_current_function_mode_stack()
+    assert_plain_result(Program().run_job(tmp_path, 1), Program, 7)
+
+
+@contextmanager
+def use_default_device():
+    torch.set_default_device("cpu")
+    try:
+        yield
+    finally:
+        torch.set_default_device(None)
+
+
+@pytest.mark.parametrize(
+    "create_mode", [BaseTorchFunctionMode, lambda: torch.device("cpu"), use_default_device]
+)
+def test_trials_keep_the_modes_and_the_compiled_code_of_the_program(tmp_path, create_mode):
+    torch.compiler.reset()
+    (program := Program()).model.total = 0
+    evaluate_model = torch.compile(program.model, backend="eager", fullgraph=True)
+    with open_replica(tmp_path, program) as replica:
+        for step in replica.iter_steps(5):
+            program.model.total = 0.9 * program.model.total + 1
+            with create_mode():
+                program.run_step(step.index, replica.submit_gradients)
+            evaluate_model(torch.ones(3))
+    assert not _get_current_function_mode_stack()
+    assert_plain_result(program.model.state_dict(), Program, 5)
 
 
 def test_model_that_is_saved_before_a_break_has_the_step_of_a_periodic_log(tmp_path):

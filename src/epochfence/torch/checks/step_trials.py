@@ -3,7 +3,10 @@
 A *trial* repeats the step's own batches, while the dirty attributes have their initial values.
 It precedes the step as a warm-up if the previous one has predicted a stale read. Otherwise it
 follows the step, like the repetition of an aborted one, and the submission waits for it. The job
-gets only the step's own results, unless the program leaves its loop after a preceding trial.
+gets only results that the process has computed with its own attributes.
+
+A `break` at the step's index leaves in the first warm-up with that index. So a *preview*, which is
+a warm-up with the process's own attributes, precedes a predicted trial, and a `break` submits it.
 
 An *early trial* resets only what has first changed between two steps, and never refuses. If it
 passes, the job's record says so from the start, which admits a process that misses the change.
@@ -33,7 +36,7 @@ from epochfence.torch.checks.attribute_record import (
 from epochfence.torch.checks.module_state import ModuleStateGuard, create_refusal, describe_paths
 from epochfence.torch.checks.state_reads import ObservedStep, StateReadHook
 from epochfence.torch.checks.step_results import Summary
-from epochfence.torch.checks.trial_metrics import TrialMetrics
+from epochfence.torch.checks.undone_changes import UndoneChanges
 from epochfence.torch.checks.variables import SavedObjects
 from epochfence.torch.parallel.rank_votes import RankVotes
 from epochfence.torch.training_state import TrainingState
@@ -43,6 +46,8 @@ logger = logging.getLogger(__name__)
 WARNING_TRIAL_COUNT = 8
 MAX_REPETITION_COUNT = 8
 """Trials that differ from their step are repeated, to measure the program's own noise."""
+MAX_UNUSABLE_PREVIEW_COUNT = 2
+"""Previews pause after this many consecutive trials have read `is_warmup` before submitting."""
 _ended_steps = weakref.WeakKeyDictionary[nn.Module, int]()
 """By model, the step on which this process has closed its last Replica."""
 
@@ -66,7 +71,11 @@ class _Trial:
     submission: StepSubmission | None = None
     """That of the step, if the trial follows it."""
     substitute: StepSubmission | None = None
-    """That of a trial that precedes its step. A `break` submits it instead of the step's."""
+    """That of the preview. A `break` submits it instead of the step's."""
+    is_in_preview: bool = False
+    preview_results: dict[int, Summary] = field(default_factory=dict)
+    undone_changes: UndoneChanges | None = None
+    """Those of the step's first computation, if the trial precedes the step."""
     results: dict[int, Summary] = field(default_factory=dict)
     earlier_results: tuple[dict[int, Summary], ...] = ()
     is_early: bool = False
@@ -106,12 +115,14 @@ class StepTrials:
         self._trial_count = self._part_index = 0
         self._results: dict[int, Summary] = {}
         """Those of the step's batches and of its submission, as far as a trial may need them."""
-        self._metrics = TrialMetrics()
+        self._unusable_preview_count = 0
         self._untested_paths: set[str] = set()
         self._substitution = ExitStack()
         self._state_reads: StateReadHook | None = None
         """It observes the code that follows a held submission, which sees the previous step."""
         self._refusal: EpochfenceError | None = None
+        self._exit_refusal: EpochfenceError | None = None
+        """That of a `break` in a warm-up. A later loop computes the step, and so withdraws it."""
         self.repeated_step: Step | None = None
         """The next computation belongs to this step, which the core has already yielded."""
 
@@ -136,10 +147,11 @@ class StepTrials:
         """Return what the program computes next."""
         self._substitution.close()
         self._end_state_reads()
-        self._step, self._part_index = step, 0
+        is_usable = self._unusable_preview_count < MAX_UNUSABLE_PREVIEW_COUNT
+        needs_preview = self._allows_substitutes and is_usable and not self._part_index
+        self._step, self._part_index, self._exit_refusal = step, 0, None
         if self.repeated_step is None:
             self._trial = None
-            self._metrics.begin_step()
         if not self.is_in_trial:
             self.repeated_step, self._results, self._is_discarded = None, {}, is_discarded
             statuses = self._read_statuses(step.index)
@@ -148,8 +160,11 @@ class StepTrials:
             )
             # Sibling ranks agree on `step`, but not always on `is_discarded`.
             if self._is_trial_expected and not (self._trial or step.is_warmup):
-                self._trial, self.repeated_step = _Trial(self.guard.list_reset_paths()), step
+                self._trial = _Trial(self.guard.list_reset_paths(), is_in_preview=needs_preview)
+                self.repeated_step = step
         if not self.is_in_trial:
+            if self._trial and self._trial.undone_changes:
+                self._trial.undone_changes.begin_step()
             return step
         if not self._is_framework:
             self._reset_attributes()
@@ -177,7 +192,7 @@ class StepTrials:
 
     def record_state_read(self) -> None:
         if self._state_reads:
-            self._state_reads.has_read = True
+            self._state_reads.record_read()
 
     def _end_state_reads(self) -> bool:
         """Return whether the program has read the state since the held submission."""
@@ -217,16 +232,15 @@ class StepTrials:
     def _take_substitute(self, trial: _Trial) -> StepSubmission | None:
         """A program that has read the previous step's state may have saved it as its result."""
         if not self._end_state_reads() and trial.substitute:
-            step_index = self._step.index if self._step else None
-            metrics = self._metrics.mask_metrics(trial.substitute.metrics, step_index)
-            return self._add_record(trial.substitute._replace(metrics=metrics))
-        logger.warning(
-            "step %s is not saved: the program has left its loop in a warm-up of that step, which "
-            "tests %s; leave only if `not step.is_warmup`, or name the attribute in "
-            "derived_attributes= if no gradient depends on it",
-            self._step and self._step.index,
-            describe_paths(trial.reset_paths) or "an attribute",
-        )
+            return self._add_record(trial.substitute)
+        if not self._is_discarded:
+            self._exit_refusal = create_unsaved_change_error(
+                f"step {self._step and self._step.index} is not saved: the program has left its "
+                "loop in a warm-up of that step, which tests "
+                f"{describe_paths(trial.reset_paths) or 'an attribute'}. Leave the loop only if "
+                "`not step.is_warmup`, or name the attribute in derived_attributes= if no gradient "
+                "depends on it, and repeat the command"
+            )
         return None
 
     def check_loop_exit(self) -> None:
@@ -240,12 +254,37 @@ class StepTrials:
             self._reset_attributes()
 
     def _reset_attributes(self) -> None:
-        assert self._trial is not None
-        paths, self._trial.has_begun = self._trial.reset_paths, True
+        trial = self._trial
+        assert trial is not None
+        trial.has_begun = not trial.is_in_preview
+        paths = trial.reset_paths if trial.has_begun else set()
+        is_first = trial.submission is None and trial.undone_changes is None
+        changes = UndoneChanges(self.guard.scanner, paths) if is_first else None
         self._substitution.enter_context(self.guard.use_initial_values(paths))
+        if changes:
+            trial.undone_changes = changes
+            self._substitution.callback(changes.record_changes)
+
+    def _check_undone_changes(self, trial: _Trial) -> None:
+        """Only a preview's values may replace the step's, since a trial has reset their inputs."""
+        changes = trial.undone_changes
+        if changes is None or not (paths := changes.find_lost_paths()):
+            return
+        if self._find_differences(trial.preview_results or trial.results):
+            raise create_unsaved_change_error(
+                f"step {self._step and self._step.index} assigns {describe_paths(paths)} only in "
+                "its first computation, as under `if phase != last_phase`. That was a warm-up "
+                f"which tests {describe_paths(trial.reset_paths) or 'an attribute'}, so the "
+                "assignment was undone. Make the assignment in every step, or name the tested "
+                "attribute in derived_attributes= if no gradient depends on it"
+            )
+        if trial.preview_results:
+            changes.restore_values(paths)
 
     def _record_results(self, contribution: dict[str, Any], weight: SupportsFloat | None) -> None:
-        results = self._trial.results if self._trial and self.is_in_trial else self._results
+        results = self._results
+        if (trial := self._trial) and self.is_in_trial:
+            results = trial.preview_results if trial.is_in_preview else trial.results
         summary = results[self._part_index] = step_results.summarize_contribution(contribution)
         summary["the weight"] = None if weight is None else validate_weight(weight)
         if STATE_CHANGE_KEY in contribution:
@@ -301,7 +340,7 @@ class StepTrials:
         if self._trial_count == WARNING_TRIAL_COUNT and paths:
             logger.warning(
                 "steps read %s as earlier steps have left it, so each new value makes this group "
-                "compute a step twice; if no gradient depends on it, name it in "
+                "compute a step up to three times; if no gradient depends on it, name it in "
                 "derived_attributes=",
                 describe_paths(paths),
             )
@@ -313,10 +352,10 @@ class StepTrials:
         submission.contribution[ATTRIBUTES_KEY] = self._packed[1]
         return submission
 
-    def _can_substitute_trial(self) -> bool:
-        """Return whether the trial has computed the step as a restarted process would."""
-        if self._is_discarded or self._part_index or not self._allows_substitutes:
-            return False  # With `accumulate`, the core lacks the trial's batches.
+    def _can_substitute_preview(self) -> bool:
+        """Return whether the preview has computed what the step itself would."""
+        if self._is_discarded or self._part_index:
+            return False  # With `accumulate`, the core lacks the preview's batches.
         is_warmup_read = self._warmup is None or self._warmup.is_warmup_read
         return not is_warmup_read and self.guard.has_only_tried_reads()
 
@@ -328,6 +367,8 @@ class StepTrials:
             self.guard.record_early_trial(trial.reset_paths)
         self._substitution.close()
         if trial.submission is None:
+            is_read = self._warmup is not None and self._warmup.is_warmup_read
+            self._unusable_preview_count = self._unusable_preview_count + 1 if is_read else 0
             return None
         if trial.is_early:
             following = _Trial(self.guard.list_reset_paths(), trial.submission)
@@ -348,13 +389,19 @@ class StepTrials:
         prepare_submission: Callable[[dict[str, Any]], StepSubmission],
     ) -> StepSubmission | None:
         """Return None if the step needs another computation before its submission."""
-        if (trial := self._trial) and self.is_in_trial:
+        if trial := self._trial:
             self._record_results(contribution, weight)
-            self._metrics.record_metrics(metrics, is_trial=True)
-            if trial.submission is None and self._can_substitute_trial():
+        if trial and trial.is_in_preview:
+            if self._can_substitute_preview():
                 submission = prepare_submission(contribution)._replace(weight=weight)
                 trial.substitute = _copy_submission(submission)
+            trial.is_in_preview = False
+            self._substitution.close()
+            return None
+        if trial and self.is_in_trial:
             return self._finish_trial(trial)
+        if trial:
+            self._check_undone_changes(trial)
         is_contributed = not self._is_discarded and (weight is None or validate_weight(weight) > 0)
         # A periodic log of a tested statistic does not delay the update of each such step.
         is_unpredicted = self._predicts_trials and trial is None
@@ -363,9 +410,8 @@ class StepTrials:
         self._untested_paths = paths = paths - tested_paths
         if lost_paths := [path for path in paths if not self.guard.scanner.is_resettable(path)]:
             raise create_refusal(lost_paths, "it is too large for a test with its initial value")
-        if trial or paths or early_paths:
+        if not trial and (paths or early_paths):
             self._record_results(contribution, weight)
-            self._metrics.record_metrics(metrics, is_trial=False)
         if trial:
             self._compare_results(trial)
         is_expected = self._predicts_trials and self.guard.is_trial_expected()
@@ -391,4 +437,5 @@ class StepTrials:
         if trial and isinstance(error, Exception) and not isinstance(error, EpochfenceError):
             finding = f"a repetition of the step with the initial value has raised {error!r}"
             return create_refusal(trial.reset_paths, finding) if trial.reset_paths else None
-        return self._refusal if error is None or isinstance(error, SystemExit) else None
+        is_orderly = error is None or isinstance(error, SystemExit)
+        return (self._refusal or self._exit_refusal) if is_orderly else None
