@@ -264,6 +264,31 @@ def test_change_that_a_step_reads_through_an_alias_is_refused(create_process):
         create_process({}, scale_loss).train_steps(1, 4)
 
 
+FACTOR_READERS = {
+    "value": lambda model, _: vars(model).get("factor", 1),
+    "presence": lambda model, _: 1 + ("factor" in vars(model)),
+    "type": lambda model, _: 1 + isinstance(vars(model).get("factor"), torch.Tensor),
+    "truth": lambda model, _: 1 + bool(vars(model).get("factor")),
+    "equality": lambda model, _: 1 + (vars(model).get("factor") == 2),
+    "later_read": lambda model, index: getattr(model, "factor", 1) if index == 5 else 1,
+}
+
+
+@pytest.mark.parametrize("name", FACTOR_READERS)
+def test_placeholder_admits_no_step_that_uses_the_missed_object(create_process, name):
+    def scale_loss(process, index, _):
+        if index == 2:
+            process.model.factor = torch.tensor(2.0)
+        return process.model() * FACTOR_READERS[name](process.model, index)
+
+    create_process(values := {}, scale_loss).train_steps(1, 2)
+    process, actual = create_process(values, scale_loss).warm_up(3), []
+    # A Replica turns the TypeError of a trial into the same refusal.
+    with pytest.raises((ConfigurationError, TypeError), match=r"missed|_Placeholder"):
+        actual.extend(map(process.compute_step, range(3, 7)))
+    assert actual == compute_plain_gradients(scale_loss, [0] * 6)[2:][: len(actual)]
+
+
 @pytest.mark.parametrize("name", ["scale", "width", "table", "training"])
 def test_paused_member_that_has_missed_a_change_is_refused(create_process, name):
     run_step = partial(change_in_step, CHANGES[name], 5)

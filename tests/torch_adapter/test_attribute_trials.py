@@ -432,15 +432,43 @@ class EvaluationCacheInsideStep(EvaluationCache):
     def end_step(self, index): ...
 
 
-@parametrize_trigger("saved_step", 3, 2, "a trial would repeat the evaluation")
-def test_program_resumes_after_the_step_that_contains_its_first_evaluation(tmp_path, saved_step):
-    EvaluationCacheInsideStep().run_job(tmp_path, saved_step)
+class EvaluationCacheWithKey(EvaluationCacheInsideStep):
+    def configure_objects(self):
+        self.model.length, self.model.grid = 0, None
+
+    def change_model(self):
+        if self.model.length < 4:
+            self.model.length, self.model.grid = 4, torch.arange(4)
+        assert self.model.grid[3] == 3
+
+
+class EvaluationCacheInDictionary(EvaluationCacheInsideStep):
+    def configure_objects(self):
+        self.model.grids = {}
+
+    def change_model(self):
+        self.model.grids.setdefault(4, torch.arange(4))
+
+
+@pytest.mark.parametrize("saved_steps", [(2,), (2, 3), (3,)])
+@pytest.mark.parametrize("create_program", [EvaluationCacheInsideStep, EvaluationCacheWithKey])
+def test_program_resumes_after_the_step_that_contains_its_first_evaluation(
+    tmp_path, create_program, saved_steps
+):
+    for saved_step in saved_steps:
+        create_program().run_job(tmp_path, saved_step)
+    assert_plain_result(create_program().run_job(tmp_path, 6), create_program, 6)
+
+
+@parametrize_trigger("saved_step", 3, 2, "no placeholder reveals an alias of the dict")
+def test_program_resumes_after_its_first_evaluation_has_changed_a_dict(tmp_path, saved_step):
+    EvaluationCacheInDictionary().run_job(tmp_path, saved_step)
     try:
-        actual = EvaluationCacheInsideStep().run_job(tmp_path, 6)
+        actual = EvaluationCacheInDictionary().run_job(tmp_path, 6)
     except ConfigurationError as error:
         assert "has missed that change" in str(error)
         raise BrokenPromiseError(error) from error
-    assert_plain_result(actual, EvaluationCacheInsideStep, 6)
+    assert_plain_result(actual, EvaluationCacheInDictionary, 6)
 
 
 def test_tensor_that_each_step_replaces_is_not_referenced(tmp_path):

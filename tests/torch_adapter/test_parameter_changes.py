@@ -2,7 +2,6 @@
 
 import pytest
 import torch
-from jobs.known_issues import check_promise, mark_known_issue
 from torch_adapter.test_attribute_trials import assert_plain_result
 from torch_adapter.test_differential import Program
 
@@ -54,7 +53,7 @@ class ChangedParameter(Program):
         "removed_hook",
         "attribute",
         "written_attribute",
-        pytest.param("replaced_hook", marks=mark_known_issue("hooks are compared by their code")),
+        "replaced_hook",
     ],
 )
 def test_step_that_depends_on_a_changed_parameter_is_refused(tmp_path, change, final_steps):
@@ -64,7 +63,7 @@ def test_step_that_depends_on_a_changed_parameter_is_refused(tmp_path, change, f
             ChangedParameter(change).run_job(tmp_path, final_step)
     except ConfigurationError as error:
         message = str(error)
-    check_promise(message, "the job was not refused")
+    assert message, "the job was not refused"
     assert "has changed model.0.weight, which" in message and "step 3" in message
 
 
@@ -82,15 +81,36 @@ class AssignedInEachStep(Program):
             self.handle = weight.register_hook(lambda gradient: gradient * weight.scale)
 
 
+class ReplacedInEachStep(Program):
+    """The hook exists before the loop, and each step gives it another closure."""
+
+    def __init__(self, first_index):
+        super().__init__()
+        self.first_index = first_index
+        self.handle = register_scaling_hook(self.model[0].weight, 1.0)
+
+    def begin_step(self, index):
+        self.handle.remove()
+        factor = 1 / index if index >= self.first_index else 1.0
+        self.handle = register_scaling_hook(self.model[0].weight, factor)
+
+
 @pytest.mark.parametrize(
     "create_program",
     [
         lambda: ChangedParameter("logging_hook"),
         lambda: AssignedInEachStep(1),
         lambda: AssignedInEachStep(2),
+        lambda: ReplacedInEachStep(2),
     ],
-    ids=["logging_hook", "assigned_from_step_1", "assigned_from_step_2"],
+    ids=["logging_hook", "assigned_from_step_1", "assigned_from_step_2", "replaced_from_step_2"],
 )
 def test_correct_program_that_changes_a_parameter_resumes(tmp_path, create_program):
     create_program().run_job(tmp_path, 5)
     assert_plain_result(create_program().run_job(tmp_path, 7), create_program, 7)
+
+
+def test_hook_that_each_step_replaces_resumes_at_every_step(tmp_path):
+    for final_step in range(1, 6):
+        actual = ReplacedInEachStep(0).run_job(tmp_path, final_step)
+    assert_plain_result(actual, lambda: ReplacedInEachStep(0), 5)

@@ -276,6 +276,16 @@ class ModuleScanner:
         entry = self._find_entry(path)
         (entry[0] if entry else vars(self.modules[name]))[key] = value
 
+    def is_rebound(self, path: str) -> bool:
+        """Return whether a step needs the module's `__dict__` to see the change of `path`."""
+        entry, initial = self._find_entry(path), self._entries.get(path)
+        namespace = vars(self.modules[path.rpartition(".")[0]])
+        if entry is None or entry[0] is not namespace:
+            return False
+        if initial and (initial[0] is not namespace or initial[2] is entry[2]):
+            return False
+        return not any(variable.is_changed() for _, variable in self._contents.get(path, ()))
+
     def is_edited_object(self, path: str) -> bool:
         """Return whether the dirty `path` is still its initial dict or object with attributes."""
         value, initial = self.get_value(path), self._entries.get(path)

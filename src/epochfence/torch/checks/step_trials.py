@@ -323,6 +323,8 @@ class StepTrials:
             self._untested_paths = set()
             return
         if any(differences.values()) or (differences and len(repetitions) >= MAX_REPETITION_COUNT):
+            if self.guard.placeholder_paths & trial.reset_paths:
+                raise self.guard.create_missed_refusal(self.guard.placeholder_paths)
             is_missed = bool(paths & self.guard.missed_scalars)
             missed = "this process has missed that change, and with the job's value"
             raise create_refusal(
@@ -435,6 +437,8 @@ class StepTrials:
         if error is None:
             _ended_steps[model] = min(executor.final_step, self._core._get_state_step(executor))
         if trial and isinstance(error, Exception) and not isinstance(error, EpochfenceError):
+            if self.guard.placeholder_paths & trial.reset_paths:
+                return self.guard.create_missed_refusal(self.guard.placeholder_paths)
             finding = f"a repetition of the step with the initial value has raised {error!r}"
             return create_refusal(trial.reset_paths, finding) if trial.reset_paths else None
         is_orderly = error is None or isinstance(error, SystemExit)
