@@ -283,8 +283,7 @@ def test_placeholder_admits_no_step_that_uses_the_missed_object(create_process, 
 
     create_process(values := {}, scale_loss).train_steps(1, 2)
     process, actual = create_process(values, scale_loss).warm_up(3), []
-    # A Replica turns the TypeError of a trial into the same refusal.
-    with pytest.raises((ConfigurationError, TypeError), match=r"missed|_Placeholder"):
+    with pytest.raises(ConfigurationError, match=r"model\.factor.*has missed that change"):
         actual.extend(map(process.compute_step, range(3, 7)))
     assert actual == compute_plain_gradients(scale_loss, [0] * 6)[2:][: len(actual)]
 

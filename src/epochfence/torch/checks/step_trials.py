@@ -21,7 +21,12 @@ from typing import Any, NamedTuple, SupportsFloat
 
 from torch import nn
 
-from epochfence.errors import EpochfenceError, StepRefusedError, create_unsaved_change_error
+from epochfence.errors import (
+    ConfigurationError,
+    EpochfenceError,
+    StepRefusedError,
+    create_unsaved_change_error,
+)
 from epochfence.member.replica import Replica as CoreReplica
 from epochfence.protocol.steps import Step
 from epochfence.state.metrics import Metrics, validate_weight
@@ -436,9 +441,12 @@ class StepTrials:
         executor, model = self._core._executor, self._model
         if error is None:
             _ended_steps[model] = min(executor.final_step, self._core._get_state_step(executor))
-        if trial and isinstance(error, Exception) and not isinstance(error, EpochfenceError):
-            if self.guard.placeholder_paths & trial.reset_paths:
+        if trial and self.guard.placeholder_paths & trial.reset_paths:
+            # The placeholder raises its refusal in the program's code, where nothing records it.
+            is_refusal = isinstance(error, ConfigurationError) and error.is_unsaved_change
+            if is_refusal or isinstance(error, TypeError):
                 return self.guard.create_missed_refusal(self.guard.placeholder_paths)
+        if trial and isinstance(error, Exception) and not isinstance(error, EpochfenceError):
             finding = f"a repetition of the step with the initial value has raised {error!r}"
             return create_refusal(trial.reset_paths, finding) if trial.reset_paths else None
         is_orderly = error is None or isinstance(error, SystemExit)
