@@ -27,3 +27,14 @@ A trial of that step would repeat the evaluation in jobs without a fault, and re
 
 **The corpus.** Its 94 plain programs ran on real jobs with a `use_saved_state()` block after every step, without a stop and with stops after steps 3, 5, 6 and 9. The weights of every saved step were compared with a plain loop's.
 Of the 73 correct ones, 71 match. BigBird differs from step 1 on and quantization-aware training does not start, [as before](corpus-of-module-attributes.md). The 21 wrong ones end before a wrong step, except for the counter with a threshold after stops, as before.
+
+## A first change inside a step
+
+The option with invalid values was built later, for the evaluation before `submit_gradients` that the manual shows. The record marks an untested plain attribute that has got another object.
+If a new process's step does not access it, only `vars(module)` can reach the change. That process then has a trial with a *placeholder*, which raises the old refusal at any use, and with the job's values of the scalars beside it.
+A passed trial makes the status `unread`, as the trial of the old process would have. A job without a fault has no further trial.
+
+The first draft raised `TypeError`, which only a `with` block converts, so an Accelerate script got no remedy. It also kept the status, so a second stop was refused.
+
+A change in place stays open, since a placeholder does not reach an alias of the dict. So do buffers and submodules, which a module iterates without an access, and a table that the step reads.
+`test_program_resumes_after_the_step_that_contains_its_first_evaluation` and `test_placeholder_admits_no_step_that_uses_the_missed_object` are the tests.
