@@ -146,6 +146,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Refusing a process that lacks a changed module attribute](module-attribute-trials.md)
 - [A changed attribute, mode, counter or generator was lost in a fault](stale-module-attributes.md)
 - [A model that was saved before a `break` was one step old](break-saved-previous-model.md)
+- [A `break` in a trial saved a wrong step or dropped it](previews-before-trials.md)
+- [A trial undid a guarded assignment](trial-undid-guarded-assignment.md)
 - [A restart before a statistic's first read was refused](statistic-refused-before-its-first-read.md)
 - [A stop in the step after an attribute's first change blocked the resume](kill-after-first-attribute-change.md)
 - [A step hook's probe copied an unrelated global](probe-copied-unrelated-global.md)
