@@ -776,6 +776,11 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A negative duration crashed the service](negative-duration-crashed-service.md)
 - [One signal drained a launcher's groups on different steps](signal-drained-groups-apart.md)
 - [A launcher killed its drained programs in their cleanup](late-drain-killed-cleanup.md)
+- [A launcher repeated a scheduler's signal](launcher-repeated-a-signal.md)
+- [A slow restart did not store the last checkpoint](slow-restart-lost-last-checkpoint.md)
+- [A short restored run kept abandoned exports](short-run-kept-abandoned-exports.md)
+- [A restart overwrites an earlier stage's result](restart-overwrites-a-stage-result.md)
+- [Bugs of stages and launchers that stay open](stage-bugs-that-stay-open.md)
 - [The documents contradicted each other](documents-contradicted-each-other.md)
 - [An admitted rank installed an older snapshot](admitted-rank-installed-an-older-snapshot.md)
 - [An aggregator admitted a member of another run](aggregator-admitted-other-run.md)

@@ -3,9 +3,12 @@
 import asyncio
 import os
 import signal
+from contextlib import closing
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
 from jobs.support import wait_for_result
 from launcher.commands import create_program_command, wait_for_steps
 from launcher.test_consecutive_runs import remove_flag
@@ -70,6 +73,30 @@ def test_pool_launcher_gives_up_only_after_failures_of_its_own_machine(
         group._record_failure(cause, 1.0, has_crashed=bool(exception))
     group.close()
     assert bool(find_crash_loop([group.local_failures], watcher.saved_step)) == gives_up
+
+
+@parametrize_trigger("is_announced_first", True, False, "only the order shows whose crash it is")
+def test_crash_after_the_death_of_a_sibling_counts_for_no_healthy_machine(is_announced_first):
+    settings = create_settings(
+        group_size=2, restart_scope=RestartScope.GROUP, pool=True, silence_timeout=60
+    )
+    watcher, assignment = create_watcher("absent", "training"), Assignment(0, range(1), 0)
+    group = GroupSupervisor(
+        settings, assignment, {}, watcher, "", has_leader=True, has_remote_ranks=True
+    )
+    round_end = EndRound(1, SIBLING_RESTART, is_draining=False)
+
+    async def crash_rank():
+        loop = asyncio.get_running_loop()
+        group._processes[0] = SimpleNamespace(exited=loop.create_future())
+        group._processes[0].exited.set_result(-signal.SIGABRT)
+        group.rendezvous.round_end = round_end if is_announced_first else None
+        loop.call_soon(setattr, group.rendezvous, "round_end", round_end)
+        return await group._wait_for_failure()
+
+    with closing(group):
+        group._record_failure(asyncio.run(crash_rank()), 1.0, has_crashed=group.crash_count > 0)
+    check_promise(group.crash_count == group.local_failures.total_count == 0)
 
 
 @pytest.mark.parametrize("is_signalled", [False, True])

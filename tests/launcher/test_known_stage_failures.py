@@ -5,7 +5,9 @@ import signal
 import sys
 
 import pytest
-from jobs.known_issues import check_promise, parametrize_trigger
+from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
+from jobs.support import wait_for_result
+from launcher.commands import is_alive
 from launcher.test_consecutive_runs import remove_flag
 from launcher.test_job_end import get_saved_step
 from launcher.test_run_end import ENDLESS, create_command, wait_for_events
@@ -102,3 +104,51 @@ def test_loop_that_ends_during_a_heal_has_the_job_id_of_its_step(workspace):
     os.kill(pid, signal.SIGCONT)
     event = workspace.wait_for_event("loop_ended", group=2, final_step=10)
     assert (event.pid, event.job_id) == (pid, job_id)
+
+
+@parametrize_trigger("started_indexes", (0, 1), (1,), "it equals the first of a repeated command")
+def test_launcher_that_restarts_after_the_end_of_its_job_has_no_timeout(workspace, started_indexes):
+    _, quorum = workspace.start_service(1)
+
+    def start_launcher(index, *options):
+        options += (f"--quorum={quorum}", "--group-size=2", "--launcher-count=2", "--standbys=0")
+        identity = (f"--launcher-index={index}", f"--data-dir=machine-{index}")
+        return workspace.start_command("run", *options, *identity, *create_command([3]))
+
+    workspace.set_flag("hold-rank-1-exit-0")
+    first, second = start_launcher(0), start_launcher(1)
+    assert first.wait_for_exit() == 0
+    second.process.kill()
+    second.wait_for_exit()
+    wait_for_result(lambda: not any(map(is_alive, second.get_child_pids())), "the rank's exit")
+    remove_flag(workspace, "hold-rank-1-exit-0")
+    options = () if 0 in started_indexes else ("--connect-timeout=3",)
+    launchers = [start_launcher(index, *options) for index in started_indexes]
+    check_promise((exit_code := launchers[-1].wait_for_exit()) != 7, launchers[-1].stderr)
+    assert exit_code == 0 and workspace.get_events("completed", rank=1)
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_restart_in_a_later_stage_warns_of_the_state_after_the_earlier_one(workspace, is_stopped):
+    launcher = restart_in_second_stage(workspace, is_stopped=is_stopped)
+    assert len(launcher.wait_for_matches(r"stage='stage-0' had already ended, .* step \d+")) == 1
+
+
+@mark_known_issue("the job keeps no state of a stage that has ended")
+def test_code_after_an_earlier_stage_sees_its_own_result_after_a_crash(workspace):
+    restart_in_second_stage(workspace, is_stopped=False)
+    indexes = [event.index for event in workspace.get_events("loop_ended", final_step=5)]
+    check_promise(indexes == [5, 5], indexes)
+
+
+def restart_in_second_stage(workspace, *, is_stopped):
+    workspace.set_flag("hold-gradient-10-0")
+    if is_stopped:
+        workspace.set_flag("break-stage-0-at-3-0")
+    launcher = workspace.start_command("run", "--data-dir=data", *create_command([5], [12]))
+    pid = workspace.wait_for_event("computing", index=10).pid
+    assert "had already ended" not in launcher.stderr
+    os.kill(pid, signal.SIGKILL)
+    remove_flag(workspace, "hold-gradient-10-0")
+    assert launcher.wait_for_exit() == 0
+    return launcher

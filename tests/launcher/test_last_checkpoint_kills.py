@@ -12,7 +12,7 @@ from epochfence.protocol.records import parse_addresses
 from epochfence.transport.client import fetch_status
 
 SCRIPT = """
-import os, signal, sys
+import os, signal, sys, time
 import numpy as np
 from epochfence import Replica
 from epochfence.storage import DiskStore
@@ -27,6 +27,10 @@ def write_file_or_crash(store, pin, step, *arguments):
 
 def apply_update(state, gradients, step_index):
     state["weights"] += gradients["weights"]
+
+if restart_count != "0" and "slow-restart" in sys.argv:
+    from epochfence.launcher.job import LATE_GROUP_SECONDS
+    time.sleep(LATE_GROUP_SECONDS + 1)
 
 DiskStore._write_checkpoint_file = write_file_or_crash
 with Replica({"weights": np.zeros(4)}, apply_update) as replica:
@@ -93,6 +97,12 @@ def test_groups_with_a_successful_rank_restart_for_the_last_checkpoint(workspace
     assert launcher.wait_for_exit() == 0, launcher.stderr
     output = workspace.directory / "exports/final-step-5"
     assert [read_export(output, rank)[0]["weights"][0] for rank in range(2)] == [5, 5]
+
+
+def test_slow_restart_for_the_last_checkpoint_is_not_stopped(workspace):
+    launcher = start_job(workspace, ["--groups=1"], "kill-in-checkpoint", "slow-restart")
+    assert launcher.wait_for_exit() == 0, launcher.stderr
+    assert read_export(workspace.directory / "exports/final-step-5", 0)[0]["weights"][0] == 5
 
 
 def test_group_with_a_successful_rank_is_not_restarted_after_the_last_checkpoint(workspace):

@@ -1,17 +1,21 @@
 """A group that loses a launcher between two stages keeps its vote, and a slow one is not killed."""
 
 import shutil
+from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
+from jobs.known_issues import check_promise, mark_known_issue
 from jobs.support import wait_for_result
 from launcher.commands import is_alive, wait_for_steps
 from launcher.test_consecutive_runs import remove_flag
+from launcher.test_foreign_faults import create_watcher
 from launcher.test_known_outage_stalls import create_settings
 from launcher.test_many_launchers import RecordingConnection
 from launcher.test_run_end import create_command, wait_for_events
 
 from epochfence.launcher.group import GroupSupervisor
+from epochfence.launcher.job import Launcher
 from epochfence.launcher.placement import Assignment
 from epochfence.launcher.rendezvous import (
     LauncherState,
@@ -86,6 +90,27 @@ def test_ranks_stop_only_if_they_wait_for_a_lost_launcher_and_votes_are_needed(
     write_program_state(group._program_files[0].path, case.program)
     assert (group._withholds_vote and group._is_vote_needed) == is_stop_expected
     group.close()
+
+
+@mark_known_issue("the lost machine may return, and need the last step from the closing groups")
+def test_no_close_waits_for_a_group_that_has_lost_a_launcher(monkeypatch):
+    """A close waits `--close-timeout` for each group that a launcher reports as expected."""
+    settings = create_settings(group_size=2, restart_scope=RestartScope.GROUP)
+    watcher, assignment, reports = create_watcher("starting"), Assignment(0, range(1), 0), []
+    monkeypatch.setattr(watcher, "report_programs", reports.append)
+    group = GroupSupervisor(
+        settings, assignment, {}, watcher, "", has_leader=True, has_remote_ranks=True
+    )
+    group.rendezvous.has_missing_launcher, group._processes[0] = True, None
+    launcher = SimpleNamespace(
+        _watcher=watcher, _find_resumable_groups=list, _count_failed_ranks=lambda: 0
+    )
+    with closing(group):
+        program = ProgramState(is_open=True, stages=("first", "second"), closed_replica_count=1)
+        write_program_state(group._program_files[0].path, program)
+        assert group.is_waiting_for_peers
+        Launcher._report_programs(launcher, [group])
+    check_promise(not reports[0].expected_groups, reports)
 
 
 def test_group_that_loses_a_launcher_between_two_stages_votes(workspace):

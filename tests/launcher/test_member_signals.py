@@ -1,10 +1,13 @@
 """Which launchers exit after SIGTERM to members, and after a stop that follows a machine's loss."""
 
+import asyncio
+import math
 import os
 import signal
 import subprocess
 import sys
 from contextlib import closing, suppress
+from types import SimpleNamespace
 
 import pytest
 from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
@@ -13,8 +16,13 @@ from launcher.test_foreign_faults import create_watcher
 from launcher.test_known_outage_stalls import create_settings
 
 from epochfence.launcher.group import GroupSupervisor
+from epochfence.launcher.job import Launcher
 from epochfence.launcher.placement import Assignment
+from epochfence.launcher.policy import CONNECTED_STATES
+from epochfence.protocol.records import parse_addresses
+from epochfence.protocol.service_messages import CommandResult
 from epochfence.system.program_file import ProgramState, write_program_state
+from epochfence.transport.client import fetch_status
 
 WAITING = "waiting for the group's other launchers"
 PROGRAM = """
@@ -159,3 +167,74 @@ def test_drained_program_has_opened_a_replica_although_no_status_showed_it():
     with closing(group):
         write_program_state(group._program_files[0].path, ProgramState(is_released=True))
         group._check_replica_use()
+
+
+@pytest.mark.parametrize(
+    ("program", "expected_signals"),
+    [
+        (ProgramState(is_signalled=True, is_released=True), []),
+        (ProgramState(is_signalled=True, is_open=True), [signal.SIGTERM]),
+        (ProgramState(), [signal.SIGTERM]),
+    ],
+)
+def test_launcher_sends_no_second_signal_to_a_rank_in_its_cleanup(program, expected_signals):
+    """A scheduler has signalled both, and the rank's drain has preceded the launcher's."""
+
+    async def send_command(command, timeout):
+        return CommandResult(False, "group 0 is not connected")
+
+    watcher = SimpleNamespace(
+        refresh_status=lambda: asyncio.sleep(0), requested_at=math.inf, send_command=send_command
+    )
+    settings, assignment, signals = create_settings(), Assignment(0, range(1), 0), []
+    group = GroupSupervisor(
+        settings, assignment, {}, watcher, "", has_leader=True, has_remote_ranks=False
+    )
+    group._processes[0] = SimpleNamespace(send_signal=signals.append)
+    with closing(group):
+        write_program_state(group._program_files[0].path, program)
+        asyncio.run(group.drain_ranks(None))
+    assert signals == expected_signals
+
+
+SINGLE_SIGNAL = mark_known_issue("a rank that has exited before its signal looks unsignalled")
+
+
+@pytest.mark.parametrize(
+    ("group_count", "is_pooled"),
+    [
+        (2, False),
+        pytest.param(1, False, marks=SINGLE_SIGNAL),
+        pytest.param(2, True, marks=SINGLE_SIGNAL),
+    ],
+)
+def test_launcher_awaits_no_replacement_after_signals_to_all_members(group_count, is_pooled):
+    class WaitingGroup:
+        group, is_awaiting_signalled_sibling = 0, True
+
+    async def check_waiting_group():
+        group, task = WaitingGroup(), asyncio.create_task(asyncio.Event().wait())
+        launcher = SimpleNamespace(
+            _settings=create_settings(pool=is_pooled or None),
+            _watcher=SimpleNamespace(peers=SimpleNamespace(drained_group_count=group_count)),
+            _get_status=lambda: SimpleNamespace(group_count=group_count),
+            _groups={group: task},
+        )
+        Launcher._cancel_groups_of_drained_job(launcher, [group])
+        return task.cancelling()
+
+    check_promise(asyncio.run(check_waiting_group()))
+
+
+@mark_known_issue("a drain needs a connected group")
+def test_drain_ends_a_launcher_that_awaits_the_replacement_of_a_signalled_member(workspace):
+    quorum, (*_, signalled, sibling) = start_launchers(workspace)
+    terminate_member(signalled)
+    sibling.wait_for_matches(WAITING, 2)
+    assert signalled.wait_for_exit() == 0
+    addresses = parse_addresses(quorum)
+    wait_for_result(lambda: fetch_status(addresses).group_details[1].state not in CONNECTED_STATES)
+    drain = workspace.start_command("drain", 1, "--force", f"--quorum={quorum}")
+    drain.wait_for_exit()
+    check_promise("group 1 is not connected" not in drain.stderr, drain.stderr)
+    assert sibling.wait_for_exit() == 0

@@ -1,12 +1,13 @@
 """A job that repeats its steps after its data directory is restored."""
 
 import asyncio
+import math
 import shutil
 import sys
 from contextlib import closing, suppress
 from types import SimpleNamespace
 
-from jobs.known_issues import check_promise, parametrize_trigger
+import pytest
 from launcher.commands import create_program_command
 from msgspec.structs import replace
 
@@ -77,15 +78,26 @@ def test_exports_from_before_a_rollback_keep_their_names(tmp_path, monkeypatch):
     assert [path.name for path in exports if path.exists()] == ["job", "job-r4"]
 
 
-@parametrize_trigger("saved_steps", [49, 50], [50], "the launcher must see the saved step advance")
-def test_short_run_of_a_restored_job_renames_a_later_export(tmp_path, monkeypatch, saved_steps):
+@pytest.mark.parametrize(
+    ("saved_steps", "trained_steps", "requested_at", "is_renamed"),
+    [
+        ([49, 50], [], math.inf, True),
+        ([50], [50], math.inf, True),
+        ([50], [], math.inf, False),  # The service may be superseded.
+        ([50], [100], math.inf, False),
+        ([50], [50], -math.inf, False),  # The export may be newer than the status.
+    ],
+)
+def test_short_run_of_a_restored_job_renames_a_later_export(
+    tmp_path, monkeypatch, saved_steps, trained_steps, requested_at, is_renamed
+):
     """`saved_steps` has the step of each status that the launcher gets before its job ends."""
     (export := tmp_path / "final-step-100").mkdir()
     info = SimpleNamespace(job_id="job", step=100)
     statuses = [
         SimpleNamespace(job_id="job", parent_job_id=None, saved_step=s) for s in saved_steps
     ]
-    watcher = SimpleNamespace(status=statuses.pop(0))
+    watcher = SimpleNamespace(status=statuses.pop(0), requested_at=requested_at)
 
     async def receive_status(_):
         if not statuses:
@@ -95,5 +107,5 @@ def test_short_run_of_a_restored_job_renames_a_later_export(tmp_path, monkeypatc
     monkeypatch.setattr(abandoned, "find_any_rank_info", lambda _: info)
     monkeypatch.setattr(asyncio, "sleep", receive_status)
     with suppress(asyncio.CancelledError):
-        asyncio.run(rename_abandoned_exports(watcher, tmp_path))
-    check_promise(not export.exists())
+        asyncio.run(rename_abandoned_exports(watcher, tmp_path, lambda: trained_steps))
+    assert export.exists() != is_renamed

@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -10,6 +12,7 @@ from epochfence.errors import RefusedError
 from epochfence.launcher.group import CHECK_SECONDS
 from epochfence.launcher.service import supervise_exports
 from epochfence.launcher.settings import LauncherSettings
+from epochfence.launcher.tasks import cancel_tasks
 from epochfence.launcher.watcher import REQUEST_TIMEOUT_SECONDS, StatusWatcher
 from epochfence.protocol.service_messages import ClaimExports, CommandResult
 
@@ -52,35 +55,53 @@ def _list_exports(directory: Path) -> "dict[Path, ExportInfo]":
     return list_current_exports(directory)
 
 
-async def rename_abandoned_exports(watcher: StatusWatcher, directory: Path) -> None:
-    """Rename the exports of later steps than the job saves, as after the restore of a backup."""
+async def rename_abandoned_exports(
+    watcher: StatusWatcher, directory: Path, list_trained_steps: Callable[[], list[int]]
+) -> None:
+    """Rename the exports of later steps than the job saves, as after the restore of a backup.
+
+    Only a service that saves a step is known not to be superseded. Two statuses show that, and so
+    does a loop of this launcher's programs, which may end before the second status.
+    """
     with suppress(OSError):  # The exporter reports it, or another launcher has renamed them.
         if not (exports := await asyncio.to_thread(_list_exports, directory)):
             return
         from epochfence.checkpoint.abandoned import rename_later_exports
 
-        # Only a service that saves a step is known not to be superseded.
-        previous_step = None
-        while True:
-            if (status := watcher.status) and status.job_id and status.saved_step is not None:
-                if previous_step is not None and status.saved_step > previous_step:
-                    break
-                previous_step = status.saved_step
-            await asyncio.sleep(CHECK_SECONDS)
+        listed_at, previous_step = time.monotonic(), None
+        try:
+            while True:
+                if (status := watcher.status) and status.job_id and status.saved_step is not None:
+                    if previous_step is not None and status.saved_step > previous_step:
+                        break
+                    previous_step = status.saved_step
+                await asyncio.sleep(CHECK_SECONDS)
+        except asyncio.CancelledError:
+            status, trained_steps = watcher.status, list_trained_steps()
+            is_current = bool(trained_steps) and watcher.requested_at > listed_at
+            if is_current and status and status.job_id and status.saved_step is not None:
+                step = max(status.saved_step, *trained_steps)
+                with suppress(OSError):
+                    rename_later_exports(exports, status.job_id, status.parent_job_id, step)
+            raise
         await asyncio.to_thread(
             rename_later_exports, exports, status.job_id, status.parent_job_id, status.saved_step
         )
 
 
 async def export_while_elected(
-    settings: LauncherSettings, watcher: StatusWatcher, group: int, directory: Path
+    settings: LauncherSettings,
+    watcher: StatusWatcher,
+    group: int,
+    directory: Path,
+    list_trained_steps: Callable[[], list[int]],
 ) -> None:
     """Run until cancelled."""
-    renaming = asyncio.create_task(rename_abandoned_exports(watcher, directory))
+    renaming = asyncio.create_task(rename_abandoned_exports(watcher, directory, list_trained_steps))
     try:
         await _run_elected_exporter(settings, watcher, group, directory)
     finally:
-        renaming.cancel()
+        await cancel_tasks([renaming])
 
 
 async def _run_elected_exporter(

@@ -214,6 +214,9 @@ class GroupSupervisor:
             numbers.append(status.run_number)
         return max(numbers, default=0)
 
+    def list_trained_steps(self) -> list[int]:
+        return [p.trained_step for p in self._read_programs() if p.trained_step is not None]
+
     def count_retryable_ranks(self) -> int:
         """Return the rank count if the last failure may have been between two Replicas.
 
@@ -896,8 +899,14 @@ class GroupSupervisor:
             return
         if result.is_foreign_group:
             await self._stop_ranks_of_foreign_group()
-        else:
+        elif not self._has_drained_by_own_signal:
             self._signal_ranks(signal.SIGTERM)
+
+    @property
+    def _has_drained_by_own_signal(self) -> bool:
+        """A second SIGTERM would kill these ranks in their cleanup."""
+        programs = self._read_programs()
+        return any(p.is_signalled for p in programs) and any(p.is_released for p in programs)
 
     async def request_drain(self) -> None:
         """Repeat a drain without force until the service has completed it."""

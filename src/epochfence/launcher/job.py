@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Coroutine
 from contextlib import ExitStack, closing, suppress
 from functools import partial
+from pathlib import Path
 from typing import Any, NamedTuple
 
 from msgspec.structs import replace
@@ -99,6 +100,7 @@ class Launcher:
         """These were cancelled at the end of a run, and their groups may take part in the next."""
         self._restarted_step: int | None = None
         """The groups were restarted for the checkpoint of this step."""
+        self._restarted_at = -math.inf
         self._busy_at = time.monotonic()
         """The last check at which a group could still take part in a run."""
         self._working_at = time.monotonic()
@@ -272,8 +274,14 @@ class Launcher:
         if not (led_groups and (directory := self._settings.export_directory)):
             return None
         create_export_directory(directory)
-        return self._start_task(
-            export_while_elected(self._settings, self._watcher, min(led_groups), directory)
+        return self._start_task(self._export_while_elected(min(led_groups), directory))
+
+    async def _export_while_elected(self, group: int, directory: Path) -> None:
+        def list_trained_steps() -> list[int]:
+            return [step for each in self._groups for step in each.list_trained_steps()]
+
+        await export_while_elected(
+            self._settings, self._watcher, group, directory, list_trained_steps
         )
 
     def _count_members(self, assignments: list[Assignment]) -> int:
@@ -582,7 +590,7 @@ class Launcher:
         failed = {group.group for group in self._find_groups(Outcome.FAILED_AFTER_LEAVING)}
         for group in self._groups:
             if group.group in failed and group.is_restartable:
-                self._restarted_step = last_step.step
+                self._restarted_step, self._restarted_at = last_step.step, time.monotonic()
                 self._groups[group] = asyncio.create_task(group.restart_for_checkpoint())
         self._departure_times.clear()
 
@@ -672,6 +680,16 @@ class Launcher:
             if group.is_awaiting_signalled_sibling and cancel_task(self._groups[group]):
                 logger.info("group %d: stopping, since all groups are drained", group.group)
 
+    def _is_starting_for_checkpoint(self, active: list[GroupSupervisor]) -> bool:
+        """Return whether the last step's checkpoint still depends on the restarted programs."""
+        last_step = self._watcher.get_recent_last_step()
+        if not (
+            last_step and last_step.lacks_checkpoint and last_step.step == self._restarted_step
+        ):
+            return False
+        is_overdue = time.monotonic() > self._restarted_at + LATE_START_SECONDS
+        return not (is_overdue or all(group.is_waiting_for_peers for group in active))
+
     def _cancel_late_groups(self, active: list[GroupSupervisor]) -> None:
         """Stop the programs that have not opened a Replica by the end of the run.
 
@@ -679,6 +697,8 @@ class Launcher:
         """
         now = time.monotonic()
         if any(g.is_outcome_pending or (g.is_running and g.has_opened_replica) for g in active):
+            self._busy_at = now
+        if self._is_starting_for_checkpoint(active):
             self._busy_at = now
         is_waiting = not any(group.is_running for group in active)
         is_last = self._selection.is_whole_job or is_waiting

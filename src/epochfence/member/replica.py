@@ -37,6 +37,7 @@ from epochfence.protocol.rank_messages import Compute, Finish, SetFinalStep
 from epochfence.protocol.records import (
     LAST_CHECKPOINT_TIMEOUT_SECONDS,
     NO_STEP,
+    CommitRecord,
     Schedule,
     parse_address,
 )
@@ -271,8 +272,10 @@ class Replica:
                 self._program.record_close_position(runtime.executor.final_step, self._stage)
                 self._leave_job(runtime)
                 step = self._get_state_step(runtime.executor)
-                self._handover.record_close(is_own_result=self._is_own_result(step))
-                release = runtime.executor.release
+                is_own_result, release = self._is_own_result(step), runtime.executor.release
+                self._handover.record_close(is_own_result=is_own_result)
+                if release and release.commit and not is_own_result:
+                    self._warn_of_later_state(release.commit, step)
                 is_drained = self._has_requested_drain or bool(release and release.is_drain)
                 if not is_drained:
                     self._program.count_closed_replica()
@@ -295,6 +298,21 @@ class Replica:
         stages = release.commit.stages if release and release.commit else ()
         is_current_stage = self._has_joined and stages[-1:] == (self._stage,) and step < final_step
         return is_current_stage or step == final_step or step <= self._computed_step
+
+    def _warn_of_later_state(self, commit: CommitRecord, step: int) -> None:
+        """The program's code after this stage may save `step` as the stage's result."""
+        is_last_step = commit.stages[-2:-1] == (self._stage,) and step == commit.stage_start_step
+        has_loop_ended = self._program.read_state().finished_step is not None
+        is_repeated = self._stage in commit.stages[:-1] and has_loop_ended and not is_last_step
+        if is_repeated and self.settings.rank == 0:
+            logger.warning(
+                "stage=%r had already ended, so the code after its loop runs with step %d of a "
+                "job in stage=%r; any file that this code writes has that state instead of the "
+                "stage's result, so check the step that use_saved_state() yields before a save",
+                self._stage,
+                step,
+                commit.stages[-1],
+            )
 
     def _record_group_change(self, has_lost_rank: bool) -> None:
         if self.settings.rank == 0:
@@ -515,7 +533,9 @@ class Replica:
             if isinstance(command, Finish):
                 self._finished_step = MAX_STEP if command.is_stopped else command.step
                 if self._has_trained:
-                    self._program.update_state(trained_run_number=command.run_number)
+                    self._program.update_state(
+                        trained_run_number=command.run_number, trained_step=command.step
+                    )
             else:
                 self._unsubmitted, self._step_started_at = command, time.monotonic()
                 self._batches.begin_computation(command)

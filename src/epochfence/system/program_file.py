@@ -41,6 +41,8 @@ class ProgramState(msgspec.Struct, frozen=True):
     """The first run to which the last Replica can belong, except after a loop or its close."""
     trained_run_number: int = 0
     """This is the last run in which a loop that computed a step has ended."""
+    trained_step: int | None = None
+    """That loop has ended on this saved step."""
     is_drained: bool = False
     """The last Replica was drained after its loop, so it raised no MemberReleased."""
     is_signalled: bool = False

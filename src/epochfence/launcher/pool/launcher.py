@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from epochfence.errors import RefusedError, StorageError
 from epochfence.group.dialer import LocalHostFinder
-from epochfence.launcher.exports import export_while_elected
 from epochfence.launcher.group import CHECK_SECONDS, GroupSupervisor
 from epochfence.launcher.job import Launcher
 from epochfence.launcher.placement import Assignment
@@ -190,9 +189,7 @@ class PoolLauncher(Launcher):
                 await asyncio.sleep(CHECK_SECONDS)
                 continue
             group = self._shape.get_groups(position).start
-            exporter = asyncio.create_task(
-                export_while_elected(self._settings, self._watcher, group, directory)
-            )
+            exporter = asyncio.create_task(self._export_while_elected(group, directory))
             try:
                 while self._selection.position == position:
                     await asyncio.wait([exporter], timeout=CHECK_SECONDS)
