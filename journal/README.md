@@ -788,6 +788,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [An early or crashing range of bad batches stalled the job](bad-range-stalled-the-job.md)
 - [Repeated mass exits skipped healthy batches](mass-exits-skipped-healthy-batches.md)
 - [Distant replacements left a gap at the final step](distant-replacements-left-final-gap.md)
+- [A bad range near the final step left healthy batches pending, silently](bad-range-left-healthy-batches-pending.md)
+- [Speculative crashes exhausted a small job's restarts](speculative-crashes-exhausted-restarts.md)
 - [Late heartbeats were reported as a stall](late-heartbeats-reported-as-stall.md)
 - [An epoch of one group saved a flipped bit](single-group-saves-flipped-bit.md)
 - [An error on one connection ended the service or its acceptor](connection-errors-end-listeners.md)

@@ -11,7 +11,7 @@ GROUPS = range(3)
 STAGES = ("stopped", "completed", "last")
 FINAL_STEPS = (1000, 90, 300)
 SHORT_FINAL_STEPS = (1000, 90, 120)
-MISSED_END_SEEDS = (0, 4, 8, 127)
+MISSED_END_SEEDS = (0, 4, 8)
 STOP_STEP = 20
 FAULT_SECONDS, TIMEOUT_SECONDS, POLL_SECONDS = 30, 300, 0.25
 
@@ -83,7 +83,7 @@ MISSED_END = mark_known_issue("a group without a launcher restarts after the oth
     "seed",
     [
         pytest.param(seed, marks=[MISSED_END] if seed in MISSED_END_SEEDS else [])
-        for seed in sorted({*range(SEED_COUNT), *MISSED_END_SEEDS})
+        for seed in (*range(SEED_COUNT), 127)
     ],
 )
 def test_short_last_stage_survives_random_kills_until_its_end(seed, monkeypatch):

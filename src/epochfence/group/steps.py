@@ -487,11 +487,11 @@ class StepDriver:
         schedule, step = self._schedule, self.step
         if self._probed_group is not None or self._check.phase is not CheckPhase.ENDED:
             return False
-        if not schedule.batch_counts:
-            return True
         is_retry = bool(schedule.isolated) and schedule.first_step == step
         return not is_retry and not any(
-            batch.step >= step or batch.batch_index in batch_list for batch in schedule.suspects
+            batch.step >= step or batch.batch_index in batch_list
+            for batch in schedule.suspects
+            if schedule.batch_counts or batch.fault == "exited"
         )
 
     def advance(self) -> None:

@@ -18,6 +18,7 @@ from epochfence.protocol.planning import (
     MAX_CONCURRENT_EXITS,
     MAX_SUSPECT_ROW_COUNT,
     find_replacement_distance,
+    list_nearest_replacements,
     may_be_transient,
 )
 from epochfence.protocol.records import BatchCounts, BatchLists, FailedBatch, Schedule
@@ -185,11 +186,18 @@ def plan_fixed_schedule(
     has_hung = any(batch.step == first_step and batch.fault == "hung" for batch in failures)
     distance = find_replacement_distance(failures, previous, first_step)
     distance = None if is_reproducible else distance
-    if distance is not None and final_step is not None and may_be_transient(failures, first_step):
+    nearest = None
+    if distance is not None and final_step is not None:
         pending_count = len(unassigned) + distance
         later_steps = range(first_step + 1, final_step + 1)[:pending_count]
         if pending_count > sum(get_batch_count(batch_counts, step) for step in later_steps):
-            distance = None
+            if may_be_transient(failures, first_step):
+                distance = None
+            else:
+                open_count = min(row.free_count, sum(not each for each in row.lists.values()))
+                nearest = list_nearest_replacements(
+                    failures, previous, first_step, unassigned, open_count
+                )
     # A suspect of a later step keeps its position among the batches of a reproducible job.
     ordered = set(sorted(unassigned)[row.free_count :]) - old_batches if is_reproducible else set()
     deferred = []
@@ -205,8 +213,15 @@ def plan_fixed_schedule(
 
     unassigned.difference_update(suspects.keys() - ordered)
     moved = [] if distance is not None else sorted(unassigned & old_batches)[: row.free_count]
+    if nearest is not None:
+        # The step's first batches stay if they precede the bad range, although their list failed.
+        lowest_index = min(batch.batch_index for batch in failures)
+        first_batches = old_batches.intersection(sorted(unassigned)[: row.free_count])
+        moved = (sorted(i for i in first_batches if i < lowest_index) + nearest)[: row.free_count]
     pool = _Pool(released, unassigned.difference(moved))
-    if distance is not None:
+    if nearest is not None:
+        moved += pool.issue_batches(row.free_count - len(moved))
+    elif distance is not None:
         pool.return_batches(pool.issue_batches(distance))
         moved = pool.issue_batches(row.free_count)
     row.distribute_batches(moved + pool.take_batches(row.free_count - len(moved)), rejected)

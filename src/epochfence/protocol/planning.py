@@ -1,5 +1,6 @@
 """Derives the next schedule from the previous one, for a global batch of one batch per group."""
 
+import math
 from bisect import bisect_left
 from collections import Counter, deque
 from collections.abc import Collection, Iterable, Sequence
@@ -28,6 +29,10 @@ MAX_PENDING_COUNT = 4096
 """If the state is at fault, every batch fails, and the distance stops doubling at this size."""
 MAX_TRANSIENT_EXIT_COUNT = 3
 """So many exits of each group in one step may be due to an outage. A launcher allows six."""
+MIN_FINAL_DISTANCE_ROW_COUNT = 32
+"""After more exits, only two attempts remain to pass a range before the launcher gives up."""
+MAX_SEARCHED_COUNT_PER_GROUP = 32
+"""Near the final step, a group tries so many batches in order. Each failure delays it up to 5 s."""
 DEFERRED_ROW_INDEX = 2
 """A crash in the speculative computation of row 1 would keep row 0 from being saved."""
 
@@ -95,8 +100,25 @@ class _Assignment:
     def fill_first_row_with_new_batches(self, distance: int) -> None:
         """The first `distance` new batches are left for later rows."""
         self.unassigned.update(self._issue_batch() for _ in range(distance))
-        for group in sorted(set(self._contributors).difference(self.rows[0])):
+        for group in self.list_open_groups():
             self._assign_new_batch(0, group)
+
+    def fill_first_row_in_order(self, batch_indexes: Iterable[int]) -> None:
+        """Take `batch_indexes` from the pool or from later rows, and then new batches."""
+        selected = dict(zip(batch_indexes, self.list_open_groups(), strict=False))
+        for index, row in enumerate(self.rows):
+            self.return_batches(index, [group for group, b in row.items() if b in selected])
+        for batch_index, group in selected.items():
+            self._assign_batch(0, group, batch_index)
+        self.fill_first_row_with_new_batches(0)
+
+    def list_open_groups(self) -> list[int]:
+        """Return the contributors that have no batch in the first row."""
+        return sorted(set(self._contributors).difference(self.rows[0]))
+
+    def list_later_batches(self) -> set[int]:
+        """Return the issued batches outside the first row."""
+        return self.unassigned.union(*(row.values() for row in self.rows[1:]))
 
     def follow_with_new_batches(self, group: int, batch_indexes: Collection[int]) -> None:
         """Give `group` a new batch after each of `batch_indexes`, unless it has one there."""
@@ -158,6 +180,32 @@ def may_be_transient(failures: Iterable[FailedBatch], step: int) -> bool:
     return not has_persisted and all(batch.fault == "exited" for batch in failed)
 
 
+def list_nearest_replacements(
+    failures: Collection[FailedBatch],
+    previous: Schedule,
+    step: int,
+    candidates: Iterable[int],
+    group_count: int,
+) -> list[int] | None:
+    """Order the `candidates` as replacements that pass over no batch, or return None if none may.
+
+    A pending batch directly below a consumed one is the least likely to belong to the bad range.
+    Above all consumed batches, each attempt covers only one batch of each of the `group_count`
+    groups that need a replacement. That search is therefore bounded, and must not cost restarts.
+    """
+    failed = [batch for batch in failures if batch.step == step]
+    position = find_batch_position(previous, step)
+    end_index = position.batch_count + len(position.pending_batch_indexes)
+    highest_index = max(batch.batch_index for batch in failed)
+    faults = {batch.fault for batch in failed}
+    searched_count = 0 if "exited" in faults else MAX_SEARCHED_COUNT_PER_GROUP * group_count
+    if "hung" in faults or highest_index >= end_index + searched_count:
+        return None
+    indexes = set(candidates).difference(batch.batch_index for batch in failures)
+    higher = (index for index in indexes if index > highest_index)
+    return sorted(higher, key=lambda index: (index >= end_index, abs(index - end_index)))
+
+
 def _has_hung(suspects: Collection[FailedBatch], step: int) -> bool:
     return any(batch.step == step and batch.fault == "hung" for batch in suspects)
 
@@ -204,6 +252,28 @@ def _assign_suspects(
     assignment.fill_deferred_rows(assignment.unassigned.intersection(unconfirmed))
 
 
+def _assign_replacements(
+    assignment: _Assignment,
+    failures: Collection[FailedBatch],
+    previous: Schedule,
+    step: int,
+    distance: int,
+    capacity: float,
+) -> None:
+    """Fill the first row. The later steps consume at least `capacity` batches."""
+    later, open_count = assignment.list_later_batches(), len(assignment.list_open_groups())
+    nearest = list_nearest_replacements(failures, previous, step, later, open_count)
+    if len(later) + distance <= capacity:
+        assignment.fill_first_row_with_new_batches(distance)
+    elif nearest is not None:
+        assignment.fill_first_row_in_order(nearest)
+    elif _has_hung(failures, step):
+        assignment.fill_first_row_with_new_batches(distance)
+    elif not may_be_transient(failures, step):
+        min_distance = MIN_FINAL_DISTANCE_ROW_COUNT * len(previous.contributors)
+        assignment.fill_first_row_with_new_batches(max(distance, min_distance))
+
+
 def plan_schedule(
     previous: Schedule,
     first_step: int,
@@ -216,6 +286,7 @@ def plan_schedule(
     is_first_row_fixed: bool = False,
     requeued: Collection[int] = (),
     unconfirmed: Collection[int] = (),
+    final_step: int | None = None,
 ) -> Schedule:
     """Return the schedule of an epoch of `groups` whose first unsaved step is `first_step`.
 
@@ -223,6 +294,7 @@ def plan_schedule(
     `rejected` groups return their batch of `first_step`, because its gradient was rejected.
     `previous` has the new suspects and quarantined batches, and `requeued` batches leave its
     quarantine. The `unconfirmed` suspects are retried together, without `MAX_CONCURRENT_EXITS`.
+    Replacements avoid passing over more batches than the steps up to `final_step` consume.
     """
     contributors, retaining = sorted(groups), set(groups).difference(admitted)
     quarantined = tuple(b for b in previous.quarantined if b.batch_index not in requeued)
@@ -249,7 +321,10 @@ def plan_schedule(
     faults = [batch.fault for batch in suspects.values() if batch.step == first_step]
     distance = find_replacement_distance(suspects.values(), previous, first_step)
     if is_first_row_open and distance is not None:
-        assignment.fill_first_row_with_new_batches(distance)
+        capacity = math.inf if final_step is None else min_contributors * (final_step - first_step)
+        _assign_replacements(
+            assignment, suspects.values(), previous, first_step, distance, capacity
+        )
     if len(groups) == 1:
         # A single group's exit may be due to the next batch, which must not follow it again.
         exited = {index for index, batch in suspects.items() if batch.fault == "exited"}
@@ -284,17 +359,19 @@ def close_final_gaps(
     Batches ascend from the first row that passes over more of them than `min_contributors` groups
     can consume in the remaining steps. The `failed` batches keep their rows.
     """
+    position = find_batch_position(schedule, schedule.first_step)
+    end_index = position.batch_count + len(position.pending_batch_indexes)
     # After a hang or many failures, the first row avoids the adjacent batches, which may fail too.
     if find_replacement_distance(schedule.suspects, schedule, schedule.first_step) is not None:
         if may_be_transient(schedule.suspects, schedule.first_step):
             # A second exit on one batch in this step would not count toward the limit of exits.
             failed = failed.union(batch.batch_index for batch in schedule.suspects)
+            # Pending batches widen no gap.
+            is_first_row_fixed |= max(schedule.rows[0].values(), default=-1) < end_index
         else:
             is_first_row_fixed = True
     issued = chain(schedule.returned, *(row.values() for row in schedule.rows))
     movable = sorted(set(issued) - failed)
-    position = find_batch_position(schedule, schedule.first_step)
-    end_index = position.batch_count + len(position.pending_batch_indexes)
     consumed: set[int] = set()
     remaining_rows = schedule.rows[: max(0, final_step + 1 - schedule.first_step)]
     retry_count = sum(len(failed.intersection(row.values())) for row in remaining_rows)

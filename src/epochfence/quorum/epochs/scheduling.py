@@ -108,6 +108,7 @@ def _plan_elastic_batch(
     *,
     is_first_row_fixed: bool,
 ) -> Schedule:
+    final_step = _get_final_step(state, group_ids, min_replicas)
     schedule = plan_schedule(
         previous,
         step,
@@ -119,10 +120,11 @@ def _plan_elastic_batch(
         is_first_row_fixed=is_first_row_fixed,
         requeued=state.change.requeued_batches,
         unconfirmed=quarantine.list_unconfirmed_batches(state, previous),
+        final_step=final_step,
     )
     return close_final_gaps(
         schedule,
-        _get_final_step(state, group_ids, min_replicas),
+        final_step,
         min_contributors=min(min_replicas, len(schedule.contributors)),
         failed=quarantine.list_deferred_batches(state, _get_previous_schedule(state), schedule),
         is_first_row_fixed=is_first_row_fixed,

@@ -11,6 +11,7 @@ from epochfence.protocol.status import LeaveCause
 from epochfence.quorum.lifecycle import departures, runs
 from epochfence.quorum.replication import checkpoints, transfers
 from epochfence.quorum.state import Group, JobState, format_groups
+from epochfence.quorum.steps.quarantine import warn_of_pending_batches
 
 
 def _has_longer_iteration(state: JobState, group: Group) -> bool:
@@ -122,6 +123,7 @@ def _end_run(state: JobState) -> None:
     end.end_run(step)
     state.amend_commit(replace(state.commit, is_final=True, is_stopped=end.completed_step != step))
     state.add_notice(f"the job stops at saved step {step}")
+    warn_of_pending_batches(state)
     departures.store_head(state)
 
 

@@ -11,11 +11,13 @@ from epochfence.protocol.planning import DEFERRED_ROW_INDEX, MAX_CONCURRENT_EXIT
 from epochfence.protocol.records import BatchFault, FailedBatch, Schedule
 from epochfence.protocol.schedule import (
     find_batch_position,
+    find_checkpoint_position,
     find_suspect,
     get_batch_indexes,
     get_batch_list,
     get_remaining_pool,
     list_quarantined_batches,
+    merge_ranges,
 )
 from epochfence.protocol.service_messages import CommandResult, LogWarning, RequeueBatches
 from epochfence.quorum.epochs.removal import require_epoch_change
@@ -27,6 +29,7 @@ MIN_SUSPECTS_PER_STEP = 16
 MAX_CAPACITY = 10_000
 MAX_FAILED_SHARE = 0.2
 BLOCKED_RETRY_SECONDS = 5.0
+MAX_LISTED_RANGE_COUNT = 20
 FAULT_TEXTS: dict[BatchFault, str] = {
     "non_finite": "its gradient was not finite",
     "outlier": "its gradient was an outlier",
@@ -156,7 +159,12 @@ def apply_faults(state: JobState, schedule: Schedule, step: int, group_count: in
         MIN_SUSPECTS_PER_STEP, 4 * max(group_count, max_batch_count)
     ):
         # Every batch fails in this step, so the state or the program is at fault.
-        suspects = {i: b for i, b in suspects.items() if b.step != step or b.is_blocking}
+        # The search for the end of a non-finite range continues above its highest known batch.
+        rejected = (i for i, b in suspects.items() if (b.step, b.fault) == (step, "non_finite"))
+        kept = max(rejected, default=None)
+        suspects = {
+            i: b for i, b in suspects.items() if b.step != step or b.is_blocking or i == kept
+        }
     quarantined = list(schedule.quarantined)
     capacity = _get_capacity(schedule, step, suspects)
     step_attempt_count = ATTEMPTS_PER_STEP if schedule.batch_counts else 1
@@ -218,6 +226,26 @@ def announce_quarantine(state: JobState, schedule: Schedule) -> None:
             state.add_notice(text)
             state.add_incident("quarantine", describe_batch(batch), delays_step=False)
             state.send_message(state.get_members()[:1], LogWarning(text))
+
+
+def warn_of_pending_batches(state: JobState) -> None:
+    """Name the batches that a run's last step leaves neither trained nor quarantined."""
+    position = state.epoch and find_checkpoint_position(state.schedule, state.saved_step)
+    if not position:
+        return
+    indexes = set(position.pending_batch_indexes) - set(list_quarantined_batches(state.schedule))
+    if not indexes:
+        return
+    ranges = merge_ranges((index, index + 1) for index in indexes)
+    texts = [str(start) if stop == start + 1 else f"{start}-{stop - 1}" for start, stop in ranges]
+    if len(texts) > MAX_LISTED_RANGE_COUNT:
+        texts[MAX_LISTED_RANGE_COUNT:] = ["..."]
+    text = (
+        f"the run ends at step {state.saved_step} with pending batches, which failures have left "
+        f"neither trained nor quarantined: {', '.join(texts)} ({len(indexes)} in total); they are "
+        "issued again if the job continues"
+    )
+    state.add_notice(text, is_warning=True)
 
 
 def describe_blocking_batch(schedule: Schedule, step: int) -> str | None:

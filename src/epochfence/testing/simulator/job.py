@@ -134,9 +134,11 @@ class Job:
         self.emptied_groups: set[int] = set()
         """Those whose leader's disk was ever replaced with an empty one."""
         self.bad_batches: dict[int, BatchFault] = {}
+        """How every computation of each of these batches fails on the last rank."""
         self.do_bad_batches_raise = True
         """Otherwise, a batch whose fault is "exited" kills its process by a signal."""
-        """How every computation of each of these batches fails on the last rank."""
+        self.do_bad_batches_fail_at_once = False
+        """Otherwise, a failing computation takes as long as any other."""
         self.longest_hang_seconds = 0.0
         self.delayed_detection_count = 0
         """The waits that exceeded their timeout, since an earlier hang delayed a detection."""

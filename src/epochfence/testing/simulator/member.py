@@ -353,6 +353,8 @@ class MemberProcess(Process):
         seconds *= length * self.job.slowdowns.get(self.group, 1)
         seconds /= max(1, command.fixed_batch_count // self.job.size.min_replicas)
         seconds += FIRST_COMPUTATION_SECONDS * (not self._has_computed) * (self.world.seed % 2)
+        if fault and self.job.do_bad_batches_fail_at_once:
+            seconds = 0.0
         for _ in range(self.job.partial_submission_count):
             self.schedule_action(seconds * self.world.random.random(), submit_partial_gradient)
         self.schedule_action(seconds, finish_compute)
