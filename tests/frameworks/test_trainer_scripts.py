@@ -294,6 +294,13 @@ def test_log_history_keeps_the_entry_of_the_step_at_which_a_job_has_moved(tmp_pa
     assert moved.read_entries({"a": 0, "a-r5": 1}, 3, {}) == entries[:1]
 
 
+def test_entry_that_one_process_repeats_after_a_rollback_is_read_once(tmp_path):
+    history, entry = LogHistory(tmp_path, 0), {"step": 1, "loss": 1.0}
+    history.append_entry("a", entry | {"grad_norm": 3.0}, {})
+    history.append_entry("a-r5", entry, {})
+    assert history.read_entries({"a": 0, "a-r5": 1}, 3, {}) == [entry | {"grad_norm": 3.0}]
+
+
 def count_tokens(script):
     samples = [
         {"input_ids": [5] * 4, "labels": [5] * 4},

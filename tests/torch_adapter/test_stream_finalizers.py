@@ -1,10 +1,12 @@
 """No load waits for the finalizer of a stream's iterator, in which Hugging Face sleeps."""
 
+import sqlite3
 import threading
 from functools import partial
 
 import numpy as np
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
 from jobs.support import wait_for_result
 from torch_adapter.test_stateful_streams import CountingStream
 
@@ -45,6 +47,28 @@ def test_load_does_not_wait_for_a_finalizer(monkeypatch, batch_indexes):
     finally:
         released.set()
     assert threading.main_thread() not in threads
+
+
+@parametrize_trigger("check_same_thread", False, True, "the finalizer runs on another thread")
+def test_stream_closes_its_database_connection(check_same_thread):
+    errors = []
+
+    class DatabaseStream(CountingStream):
+        def __iter__(self):
+            connection = sqlite3.connect(":memory:", check_same_thread=check_same_thread)
+            try:
+                yield from super().__iter__()
+            finally:
+                try:
+                    errors.append(connection.close())
+                except sqlite3.ProgrammingError as error:
+                    errors.append(error)
+
+    loader = StreamLoader(DatabaseStream, 1, stream_count=1)
+    assert loader.load_batch(0) == [0]
+    loader._streams.close()
+    wait_for_result(lambda: errors)
+    check_promise(not any(errors), errors)
 
 
 def test_trace_of_verify_omits_the_cursors(tmp_path):

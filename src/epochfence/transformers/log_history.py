@@ -50,7 +50,7 @@ class LogHistory:
                 if entry["step"] < end_step and is_valid:
                     # The entry of a repeated epilogue has no grad_norm.
                     kind = entry["step"], *sorted(entry.keys() - {"grad_norm"})
-                    counts[kind] += 1
-                    key = *kind, counts[kind]
+                    counts[job_id, kind] += 1  # A rollback repeats an epilogue under a new id.
+                    key = *kind, counts[job_id, kind]
                     entries[key] = entries.get(key, {}) | entry
         return sorted(entries.values(), key=lambda entry: entry["step"])
