@@ -474,6 +474,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Entries of `sys.path` broke a member's child processes](sys-path-broke-child-processes.md)
 - [A stopped upload child blocked all uploads](stopped-upload-child-blocked-uploads.md)
 - [Dropping Parquet streams hung healthy groups](stream-finalizers-hung-groups.md)
+- [A rollback duplicated an entry of the Trainer's log history](rollback-duplicated-log-entry.md)
 - [A `break` in a predicted trial dropped the last step](break-in-predicted-trial-dropped-step.md)
 - [A `break` saved the metrics of a trial](break-saved-trial-metrics.md)
 - [Streams with a fixed order and additive noise were refused](additive-noise-was-refused.md)

@@ -13,3 +13,7 @@ an earlier one still runs, so an ordinary finalizer stays ordered with the next 
 `__del__` would cover all sites, but the cycle collector may call it inside any lock.
 
 **Test.** `tests/torch_adapter/test_stream_finalizers.py`.
+
+**Open regression.** The model tester `tester-clients4` found that a `finally` block which closes a SQLite connection now raises, since that library checks the thread.
+Only a finalizer's duration tells the two kinds apart, and that is known too late. A check for the `datasets` library would guess, and would bring the kills back for other slow finalizers.
+The fix stays, since the old bug killed healthy groups and this one leaves training correct. The expected failure is `test_stream_closes_its_database_connection`.
