@@ -74,6 +74,10 @@ class PartitionedJob:
         details = status.group_details if status else ()
         return sum(each.state != "absent" for each in details) >= self._group_count - host
 
+    def is_recovering(self, host):
+        status = self.get_status(host)
+        return status is not None and status.stall_kind == "recovering"
+
     def get_last_step(self, host):
         events = self._workspace.get_events("saved", host=host)
         return max((event.index for event in events), default=0)
@@ -105,6 +109,8 @@ def partition_job(workspace, group_count, first_host):
         wait_for_result(list_training_hosts, "a step after the partition")
         resume_seconds = time.monotonic() - start_time
     wait_for_result(lambda: all(map(job.has_all_reports, range(2))), "both services' reports")
+    # Service 0 lists its partitioned members as present until their replacements have started.
+    wait_for_result(lambda: any(map(job.is_recovering, range(2))), "a recovering service")
     time.sleep(OBSERVATION_SECONDS)
     weights = {(event.index, event.weight) for event in workspace.get_events("saved")}
     return {

@@ -132,6 +132,8 @@ def handle_recover(state: JobState, command: Recover) -> CommandResult:
     if command.new_job:
         return _start_new_job(state)
     stall = status.find_stall(state)
+    if stall and command.force and (text := resuming.require_recovery_for_later_upload(state)):
+        return CommandResult(False, f"nothing was forced: {text}")
     if (
         stall
         and status.get_stall_kind(stall) == "below_minimum"

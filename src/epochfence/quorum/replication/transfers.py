@@ -154,7 +154,9 @@ def resume_transfer(state: JobState, group: Group, reported: TransferRecord | No
     heal.record_report(state.now)
     if reported is None:
         return
-    if heal.snapshot is None and _is_available(state, reported):
+    upload = state.store.resumed_upload
+    is_obsolete = upload is not None and reported.snapshot != upload.snapshot
+    if heal.snapshot is None and not is_obsolete and _is_available(state, reported):
         heal.retain_snapshot(reported.snapshot)
         heal.renew_lease(state.now)
         is_current = reported.state == "open" and reported.epoch == state.epoch_number

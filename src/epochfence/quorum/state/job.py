@@ -182,6 +182,10 @@ class JobState:
         """Continue an earlier term of this process."""
         self.counters = previous.counters
         self.recovery.inherit_from(previous.recovery)
+        if not previous.is_recovered:
+            self.recovery.set_announced_run(previous.recovery.announced_run)
+        elif previous.run_end.is_running:
+            self.recovery.set_announced_run(previous.run_end.number)
         self.effects[:0] = previous.effects
 
     def start_epoch(self, epoch: EpochRecord) -> None:

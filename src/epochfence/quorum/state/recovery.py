@@ -59,6 +59,8 @@ class Recovery:
         """A machine of the pool has been in an epoch, so it may hold saved steps."""
         self.needs_index = False
         """An earlier term of this process has found an upload that its history lacks."""
+        self.announced_run: int | None = None
+        """An earlier term of this process has assigned the groups to this run, which was open."""
         self.index_deadline: float | None = None
         """Until when a job without a witness waits for the store's first answer."""
         self.is_automatic = False
@@ -133,6 +135,9 @@ class Recovery:
 
     def require_index(self) -> None:
         self.needs_index = True
+
+    def set_announced_run(self, number: int | None) -> None:
+        self.announced_run = number
 
     def set_index_deadline(self, deadline: float | None) -> None:
         self.index_deadline = deadline

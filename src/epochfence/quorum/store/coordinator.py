@@ -166,7 +166,8 @@ def advance_store(state: JobState) -> None:
     is_blocked = bool(store_index.find_other_owner(state, job))
     is_blocked |= store_index.is_term_superseded(state)
     # The index or its marker may have been deleted, which fails every upload.
-    store_index.read_index(state, refreshes=is_blocked or bool(store.upload_error))
+    refreshes = is_blocked or bool(store.upload_error) or resume.may_need_upload(state)
+    store_index.read_index(state, refreshes=refreshes)
     if is_blocked or store.view.index is None:
         store.cancel_upload()
         has_witness = any(each.witness for each in (job, *(record.job for record in records)))

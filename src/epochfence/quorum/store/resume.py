@@ -162,6 +162,11 @@ def _is_job_inactive(state: JobState) -> bool:
     return bool(is_settled and state.change.causes) and not state.get_members()
 
 
+def may_need_upload(state: JobState) -> bool:
+    """Return whether groups wait for an epoch of a job that another service may have continued."""
+    return _is_job_inactive(state) and bool(_list_arrived_groups(state))
+
+
 def record_arrivals(state: JobState) -> None:
     groups = _list_arrived_groups(state) if _is_job_inactive(state) else set()
     state.store.record_arrivals(groups, state.now)

@@ -4,7 +4,7 @@ from collections.abc import Set
 
 from msgspec.structs import replace
 
-from epochfence.protocol.records import EpochRecord
+from epochfence.protocol.records import CommitRecord, EpochRecord
 from epochfence.protocol.uploads import Upload
 from epochfence.quorum.epochs.quorums import FORCE_COMMAND
 from epochfence.quorum.failover.generations import start_generation
@@ -191,6 +191,17 @@ def _start_new_id(state: JobState, upload: Upload, known: EpochRecord | None) ->
     state.add_notice(text)
 
 
+def _continue_announced_run(state: JobState, commit: CommitRecord) -> CommitRecord:
+    """Another deployment counts its own runs, so their ends do not apply to these processes."""
+    number = state.recovery.announced_run
+    is_own_step = state.commit is not None and state.commit.value == commit.value
+    if number is None or is_own_step or number >= commit.run_number + commit.is_final:
+        return commit
+    if commit.is_final:
+        commit = replace(commit, stage_start_step=commit.value.step)
+    return replace(commit, run_number=number, is_final=False, is_stopped=False)
+
+
 def recover_from_upload(state: JobState, upload: Upload, disks: JobHead) -> None:
     epoch, index = upload.epoch, state.store.view.index
     assert index is not None
@@ -198,11 +209,14 @@ def recover_from_upload(state: JobState, upload: Upload, disks: JobHead) -> None
     state.recovery.mark_complete(state.now)
     state.history.reserve_epoch_numbers((epoch, index.epoch, disks.epoch, *disks.proposals))
     transfers.abort_all_transfers(state, f"the job resumes from the upload of step {upload.step}")
+    for group in state.groups:
+        group.heal.retain_snapshot(None)  # No update log leads from it to the upload.
+    commit = _continue_announced_run(state, upload.commit)
     if epoch != state.epoch:
         state.append_record(epoch)
     state.history.set_revision(resume.create_revision(upload))
-    state.append_record(upload.commit)
-    state.history.recover_epoch(epoch, upload.commit, [], state.now)
+    state.append_record(commit)
+    state.history.recover_epoch(epoch, commit, [], state.now)
     state.adopt_size(epoch.job)
     state.checkpoints.record_holders(epoch.holders)
     _start_new_id(state, upload, disks.epoch)
@@ -219,6 +233,25 @@ def review_newest_upload(state: JobState) -> None:
         state.add_notice(f"{text}, so the recovery is repeated", is_warning=True)
         state.recovery.require_index()
         state.store.require_term(state.term)
+
+
+def require_recovery_for_later_upload(state: JobState) -> str | None:
+    """Repeat a complete recovery, and return why, if a later term has uploaded another step.
+
+    A force would otherwise take the index over, and its retention would delete that upload.
+    """
+    if not (state.is_recovered and state.epoch and store_index.is_term_superseded(state)):
+        return None
+    upload, view = resume.find_newest_upload(state, state.epoch), state.store.view
+    head = JobHead(state.epoch, state.history.logged_commit, [], adopted=state.adopted)
+    if not (upload and view.index and resume.is_upload_ahead(upload, head)):
+        return None
+    state.store.require_term(view.index.term)
+    state.request_advance()
+    return (
+        f"another service has uploaded step {upload.step} to {view.url}, so the recovery is "
+        "repeated; run the command again if the job stays stalled"
+    )
 
 
 def review_lost_disks(state: JobState) -> None:
