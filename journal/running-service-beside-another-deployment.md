@@ -21,3 +21,7 @@
 ## A race in the test of a partition
 
 `test_only_one_side_of_a_partition_saves_steps` failed once on an overloaded machine. Service 0 still listed its partitioned members, so the 10 s of observation ended before their replacements had started. The observation now begins only once a service is recovering.
+
+## An unrelated seed (open)
+
+Seed 59000001114 fails with `the drained groups do not exit`, also without these changes. A stop arrives just after a rollback has begun, and the last upload fails with `no group can write a checkpoint of step 29` for the simulator's whole timeout. I did not examine it further.
