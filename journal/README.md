@@ -750,6 +750,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A rank with a frozen shard reported step 0 after its loop](frozen-rank-reported-step-zero.md)
 - [A removed group's older state restores no step (open)](removed-group-is-no-source.md)
 - [A replaced machine gives up if it starts an extended job early](replaced-machine-gives-up-on-extended-job.md)
+- [An audit delays the first step after a takeover (open)](audit-delays-step-after-takeover.md)
 - [A restart readmitted a group that had failed the audit](audit-verdict-lost-in-a-restart.md)
 - [A restart trained beyond a `break` between two loops](restart-trained-beyond-a-break.md)
 - [A restart trained past a refused change](restart-skips-refused-change.md)

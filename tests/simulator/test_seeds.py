@@ -37,6 +37,13 @@ def test_bad_batch_after_a_force_resumes_within_the_timeout(seed):
     check_promise(result.failure is None, result.failure)
 
 
+@mark_known_issue("the audit's computations delay the first step after a takeover")
+def test_audited_step_after_a_takeover_is_saved_within_the_timeout():
+    failure = simulate_seed(40_000_001_168).failure
+    assert failure is None or failure.endswith("after a lost service")
+    check_promise(failure is None, failure)
+
+
 @pytest.mark.parametrize("seed", [2806, 40_000_000_112])
 def test_seeds_that_failed_in_earlier_versions_keep_every_promise(seed):
     result = simulate_seed(seed)
