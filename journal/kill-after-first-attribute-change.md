@@ -38,3 +38,6 @@ The first draft raised `TypeError`, which only a `with` block converts, so an Ac
 
 A change in place stays open, since a placeholder does not reach an alias of the dict. So do buffers and submodules, which a module iterates without an access, and a table that the step reads.
 `test_program_resumes_after_the_step_that_contains_its_first_evaluation` and `test_placeholder_admits_no_step_that_uses_the_missed_object` are the tests.
+
+The placeholder also resumes a job whose early trial has differed. The model tester `tester-clients4` (its find 7) showed that with DDP and a batch norm, probably since DDP omits one broadcast of the buffers after an evaluation.
+Its job now has the weights of 0.6.0 in 3 of 3 runs. `test_program_resumes_after_an_early_trial_that_has_differed` imitates that without DDP, and its change in place is an expected failure.

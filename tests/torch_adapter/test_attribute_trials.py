@@ -471,6 +471,39 @@ def test_program_resumes_after_its_first_evaluation_has_changed_a_dict(tmp_path,
     assert_plain_result(actual, EvaluationCacheInDictionary, 6)
 
 
+class EvaluationThatAffectsOnePass(EvaluationCache):
+    """As with DDP's broadcast of buffers, the early trial of step 3 differs from that step."""
+
+    def __init__(self, is_in_place):
+        super().__init__()
+        self.is_in_place, self.factors, self.model.grids = is_in_place, [], {}
+        self.model.register_forward_hook(
+            lambda _, __, outputs: outputs * (self.factors.pop() if self.factors else 1)
+        )
+
+    def end_step(self, index):
+        if index == 2:
+            super().end_step(index)
+
+    def change_model(self):
+        self.factors.append(0.5)
+        if self.is_in_place:
+            self.model.grids[4] = torch.arange(4)
+        else:
+            super().change_model()
+
+
+@parametrize_trigger("is_in_place", False, True, "no placeholder reveals an alias of the dict")
+def test_program_resumes_after_an_early_trial_that_has_differed(tmp_path, is_in_place):
+    EvaluationThatAffectsOnePass(is_in_place).run_job(tmp_path, 3)
+    try:
+        actual = EvaluationThatAffectsOnePass(is_in_place).run_job(tmp_path, 5)
+    except ConfigurationError as error:
+        assert "has missed that change" in str(error)
+        raise BrokenPromiseError(error) from error
+    assert_plain_result(actual, lambda: EvaluationThatAffectsOnePass(is_in_place), 5)
+
+
 def test_tensor_that_each_step_replaces_is_not_referenced(tmp_path):
     model, references = (program := Program()).model, []
     with open_replica(tmp_path, program) as replica:
