@@ -51,6 +51,25 @@ def evaluate_in_lightning(script):
     return [weights[20], module.weight.item()]
 
 
+def evaluate_through_lightning_wrapper(script):
+    class ScheduleFreeModule(Module):
+        def configure_optimizers(self):
+            return schedulefree.AdamWScheduleFree(self.parameters(), 1.0)
+
+        def on_train_epoch_start(self):
+            self.optimizers().train()
+
+        def on_validation_start(self):
+            self.optimizers().eval()
+
+        def on_validation_end(self):
+            weights[self.global_step] = self.weight.item()
+
+    weights, module = {}, ScheduleFreeModule()
+    fit_module(script, module, max_epochs=3, enable_checkpointing=False)
+    return [weights[20], module.weight.item()]
+
+
 def evaluate_in_accelerate(script):
     is_plain, weights, model = script.group is None, {}, Model()
     accelerator = (
@@ -77,6 +96,7 @@ def evaluate_in_accelerate(script):
         (evaluate_in_trainer, {}),
         (evaluate_in_trainer, {"stop_step": 20, "is_speculative": True}),
         (evaluate_in_lightning, {}),
+        (evaluate_through_lightning_wrapper, {}),
         (evaluate_in_accelerate, {"is_speculative": True}),
     ],
 )

@@ -5,6 +5,19 @@ from contextlib import AbstractContextManager, ExitStack
 from functools import partial
 from typing import Any
 
+from epochfence.frameworks.start_hooks import suspend_hook_guard
+
+
+def _call_method(owner: object, name: str, *arguments: Any, **keywords: Any) -> object:
+    return getattr(owner, name)(*arguments, **keywords)
+
+
+def forward_mode_calls(wrapper: object, optimizer: object) -> None:
+    """A `wrapper` that inherits from the optimizer's class would bypass `EvaluationMode`."""
+    for name in ("eval", "train"):
+        if callable(getattr(optimizer, name, None)):
+            vars(wrapper)[name] = partial(_call_method, optimizer, name)
+
 
 class EvaluationMode:
     """It lasts from an optimizer's `eval()` until any `train()` or `restore_weights`."""
@@ -43,6 +56,7 @@ class EvaluationMode:
             self._evaluations.append(call)
         return call()
 
+    @suspend_hook_guard()
     def _call_train(
         self, method: Callable[..., object], *arguments: Any, **keywords: Any
     ) -> object:

@@ -10,7 +10,6 @@ from lightning.pytorch.utilities.model_helpers import is_overridden
 
 from epochfence.errors import EpochfenceError, create_unsaved_change_error
 from epochfence.frameworks.epoch_start_states import (
-    compute_state_digest,
     copy_epoch_start_states,
     revert_repeated_changes,
     store_epoch_start_states,
@@ -104,27 +103,21 @@ class CallbackStates:
         keys = {each.state_key for each in self._list_callbacks() if not is_framework_object(each)}
         return {key: state for key, state in self._copy_states().items() if key in keys}
 
-    def _compute_digest(self, other_states: list[Any]) -> str:
-        states = [*self._copy_program_states().values(), *other_states]
-        return compute_state_digest(states) if states else ""
-
     @contextmanager
-    def record_epoch_start(self, epoch: int, other_states: list[Any]) -> Iterator[None]:
-        """Wraps `on_train_epoch_start`, which may also read the saved `other_states`."""
+    def record_epoch_start(self, epoch: int) -> Iterator[None]:
+        """Wraps `on_train_epoch_start`."""
         earlier_states, loop = self._copy_program_states(), self._loop
-        with loop.epoch_start_numbers.record_numbers(epoch, self._compute_digest(other_states)):
+        with loop.epoch_start_values.record_values(epoch):
             yield
         store_epoch_start_states(loop.values, epoch, earlier_states, self._copy_program_states())
 
     @contextmanager
-    def repeat_epoch_start(
-        self, epoch: int, other_states: list[Any], repeat_hook: Callable[[], None]
-    ) -> Iterator[None]:
+    def repeat_epoch_start(self, epoch: int, repeat_hook: Callable[[], None]) -> Iterator[None]:
         """Replaces `record_epoch_start` if a step of `epoch` is saved."""
         saved_states, loop = self._get_saved_states(), self._loop
         earlier_states = copy_epoch_start_states(loop.values, epoch, saved_states)
         self._load_states(earlier_states)
-        with loop.epoch_start_numbers.restore_numbers(epoch, self._compute_digest(other_states)):
+        with loop.epoch_start_values.restore_values(epoch):
             yield
             results = self._copy_program_states()
             if reverted := revert_repeated_changes(loop.values, epoch, saved_states, results):

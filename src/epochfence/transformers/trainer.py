@@ -20,11 +20,11 @@ from epochfence.errors import ConfigurationError, create_unsaved_change_error
 from epochfence.frameworks.collectives import guard_collective_functions
 from epochfence.frameworks.devices import assign_member_device
 from epochfence.frameworks.epoch_start_states import (
-    compute_state_digest,
     copy_epoch_start_states,
     revert_repeated_changes,
     store_epoch_start_states,
 )
+from epochfence.frameworks.epoch_start_values import RECORD_KEY, EpochStartValues
 from epochfence.frameworks.loop import (
     FrameworkLoop,
     StepRestartError,
@@ -135,8 +135,12 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         self._previous_buffers = {buffer: buffer.detach() for buffer in self.model.buffers()}
         self._initial_generators = GeneratorSnapshot()
         self._first_epoch_values: dict[str, Any] = {}
+        self._first_epoch_start = EpochStartValues(self.model, self._first_epoch_values)
+        loader = self.callback_handler.train_dataloader
+        self._first_epoch_start.loader = getattr(loader, "base_dataloader", loader)
         with (
             self._record_epoch_start(self._first_epoch_values, 0),
+            self._first_epoch_start.record_values(0),
             self._guard_hooks("on_epoch_begin"),
         ):
             return self.callback_handler.on_epoch_begin(*arguments, **keywords)
@@ -182,6 +186,8 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         )
         loop.replica._state.buffers.record_assignments(self._previous_buffers)
         self._previous_buffers.clear()
+        if not self._guards_hooks:
+            loop.epoch_start_values.derived_attributes = ["*"]
         source = getattr(train_dataloader, "base_dataloader", train_dataloader)
         if not isinstance(source, DataLoader):  # Its items are whole batches.
             source = DataLoader(source, batch_size=None)
@@ -257,10 +263,6 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         earlier_states = self._copy_epoch_start_attributes()
         yield
         store_epoch_start_states(values, epoch, earlier_states, self._copy_epoch_start_attributes())
-
-    def _compute_callback_digest(self) -> str:
-        states = self._copy_epoch_start_attributes()
-        return compute_state_digest(states) if states else ""
 
     def _load_epoch_start_attributes(self, states: Mapping[str, Any]) -> None:
         for index, callback in enumerate(self._list_stateful_callbacks()):
@@ -344,7 +346,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         self._load_progress(loop)
         saved, step_index = self._copy_epoch_start_attributes(), epoch * self._epoch_step_count
         self._load_epoch_start_attributes(copy_epoch_start_states(values, epoch, saved))
-        with loop.epoch_start_numbers.restore_numbers(epoch, self._compute_callback_digest()):
+        with loop.epoch_start_values.restore_values(epoch):
             self._repeat_callbacks(loop, "on_epoch_begin", step_index)
             results = self._copy_epoch_start_attributes()
             if states := revert_repeated_changes(values, epoch, saved, results):
@@ -381,7 +383,8 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
                 self._run_epilogue(loop, model, has_gradients=has_computed)
             elif self.args.eval_on_start and not (loop.is_warmup or loop.is_repeated):
                 ignored_keys = self._report_keywords["ignore_keys_for_eval"]
-                self._evaluate(None, ignored_keys, skip_scheduler=True)
+                with self._first_epoch_start.use_previous_values():  # It precedes that hook.
+                    self._evaluate(None, ignored_keys, skip_scheduler=True)
             if self.control.should_training_stop or loop.step is None:
                 loop.stop_job()
                 return
@@ -401,12 +404,14 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
 
     def _compute_step(self, loop: FrameworkLoop, model: Any) -> None:
         epoch, offset = divmod(loop.completed_index, self._epoch_step_count)
+        if loop.completed_index == 0 and RECORD_KEY in self._first_epoch_values:
+            loop.values[RECORD_KEY] = copy.deepcopy(self._first_epoch_values[RECORD_KEY])
         if epoch and not offset and not loop.is_warmup:
             self._started_epoch = epoch
             loop.end_epoch()
             with (
                 self._record_epoch_start(loop.values, epoch),
-                loop.epoch_start_numbers.record_numbers(epoch, self._compute_callback_digest()),
+                loop.epoch_start_values.record_values(epoch),
             ):
                 self._call_start_callbacks(loop, "on_epoch_begin", loop.completed_index)
             self._begin_dataset_epoch(loop, epoch)
