@@ -21,6 +21,9 @@ from epochfence.frameworks.epoch_start_values import EpochStartValues
 class Samples(torch.utils.data.Dataset):
     scale = 1.0
 
+    def __init__(self):
+        self.table = []
+
     def __len__(self):
         return 4
 
@@ -112,7 +115,7 @@ def test_evaluation_on_start_precedes_the_first_epoch_hook(tmp_path, assigns_cla
 def start_process(values):
     """Return the record's owner, the model and the dataset of a new process."""
     start_values = EpochStartValues(model := nn.Linear(1, 1), values)
-    start_values.loader = DataLoader(Subset(dataset := Samples(), [0]))
+    start_values.attach_loader(DataLoader(Subset(dataset := Samples(), [0])))
     return start_values, model, dataset
 
 
@@ -154,6 +157,24 @@ def test_number_is_not_restored_beside_a_new_object_of_the_dataset():
     run_epoch_start(values := {}, assign, is_repeated=False)
     with pytest.raises(ConfigurationError, match=r"cannot restore dataset.dataset.transform"):
         run_epoch_start(values, assign, is_repeated=True)
+
+
+def test_number_is_not_restored_beside_a_table_that_has_changed_in_place():
+    def assign(_, dataset, number):
+        dataset.size = number
+        dataset.table.extend(range(number))
+
+    run_epoch_start(values := {}, assign, is_repeated=False)
+    with pytest.raises(ConfigurationError, match=r"cannot restore dataset.dataset.table"):
+        run_epoch_start(values, assign, is_repeated=True)
+
+
+def test_path_of_another_process_is_not_restored():
+    def assign(model, _, number):
+        model.log_path = f"logs/{number}"
+
+    run_epoch_start(values := {}, assign, is_repeated=False)
+    assert run_epoch_start(values, assign, is_repeated=True)[0].log_path == "logs/2"
 
 
 def test_assignment_of_a_load_is_not_restored():

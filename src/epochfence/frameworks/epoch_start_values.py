@@ -6,6 +6,7 @@ larger one. They replace or refuse the other results of a repetition.
 """
 
 import logging
+import os
 from collections import deque
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager
@@ -41,14 +42,17 @@ _TENSOR_DTYPES = (torch.float32, torch.float64, torch.int32, torch.int64, torch.
 
 
 def _count_items(root: object) -> int | None:
-    """Return None unless `root` is a scalar, or a bounded tree of plain containers and scalars."""
+    """Return None unless `root` is a scalar, or a bounded tree of plain containers and scalars.
+
+    A file's path counts as no scalar, since it may belong to one group or machine.
+    """
     pending, count = deque[Any]([root]), 1
     while pending:
         if type(value := pending.popleft()) in (list, tuple, dict):
             if (count := count + len(value)) > MAX_DIGEST_ITEM_COUNT:
                 return None
             pending.extend([*value, *value.values()] if type(value) is dict else value)
-        elif type(value) not in _SCALAR_TYPES:
+        elif type(value) not in _SCALAR_TYPES or (type(value) is str and os.sep in value):
             return None
     return count
 
@@ -89,7 +93,7 @@ class EpochStartValues:
         self._values = values
         self.derived_attributes: Collection[str] = ()
         """The patterns of the paths for which a different result is not refused."""
-        self.loader: object = None
+        self._loader: object = None
         self._modules = {
             strip_wrappers(name): module
             for name, module in model.named_modules(prefix="model")
@@ -99,6 +103,9 @@ class EpochStartValues:
         self._results: dict[str, str] = {}
         """By path, what this process's latest start of an epoch has left."""
         self._previous_values: dict[str, object] = {}
+
+    def attach_loader(self, loader: object) -> None:
+        self._loader, self._owners = loader, {**self._modules, **find_loader_objects(loader)}
 
     def _encode_path(self, path: str) -> str:
         name, _, key = path.rpartition(".")
@@ -111,7 +118,7 @@ class EpochStartValues:
 
     @contextmanager
     def _collect_results(self) -> Iterator[dict[str, object]]:
-        self._owners = {**self._modules, **find_loader_objects(self.loader)}
+        self.attach_loader(self._loader)
         with observe_assignments(self._owners) as previous_values:
             yield previous_values
         self._results = {path: self._encode_path(path) for path in sorted(previous_values)}
@@ -136,7 +143,11 @@ class EpochStartValues:
         """Wraps a repeated start of `epoch`."""
         saved = self._get_saved_results(epoch)
         with self._collect_results():
+            contents = self._encode_loader_contents(saved)
             yield
+        for path, text in self._encode_loader_contents(saved).items():
+            if contents.get(path) != text:  # Unless it is assigned, it has changed in place.
+                self._results.setdefault(path, "")
         paths = self._find_differences(saved)
         self._refuse_differences(epoch, paths, saved)
         for path in (each for each in paths if _is_restorable(saved[each])):
@@ -148,6 +159,15 @@ class EpochStartValues:
             name, _, key = path.rpartition(".")
             setattr(self._owners[name], key, parse_value(saved[path]))
             self._results[path] = saved[path]
+
+    def _encode_loader_contents(self, saved: Mapping[str, str]) -> dict[str, str]:
+        """Cover all attributes of the loader's objects that have a `saved` result."""
+        names = {path.rpartition(".")[0] for path in saved} - self._modules.keys()
+        return {
+            f"{name}.{key}": _encode_result(value)
+            for name in names & self._owners.keys()
+            for key, value in list(vars(self._owners[name]).items())
+        }
 
     def _find_differences(self, saved: Mapping[str, str]) -> list[str]:
         return [path for path, text in self._results.items() if saved.get(path, text) != text]

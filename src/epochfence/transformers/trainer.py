@@ -137,7 +137,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         self._first_epoch_values: dict[str, Any] = {}
         self._first_epoch_start = EpochStartValues(self.model, self._first_epoch_values)
         loader = self.callback_handler.train_dataloader
-        self._first_epoch_start.loader = getattr(loader, "base_dataloader", loader)
+        self._first_epoch_start.attach_loader(getattr(loader, "base_dataloader", loader))
         with (
             self._record_epoch_start(self._first_epoch_values, 0),
             self._first_epoch_start.record_values(0),
