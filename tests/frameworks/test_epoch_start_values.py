@@ -177,6 +177,16 @@ def test_path_of_another_process_is_not_restored():
     assert run_epoch_start(values, assign, is_repeated=True)[0].log_path == "logs/2"
 
 
+def test_group_with_another_timestamp_proposes_no_further_change():
+    start_values, model, _ = start_process(values := {})
+    with start_values.record_values(1):
+        model.start_time = 1.0
+    run_epoch_start(values, lambda model, *_: setattr(model, "start_time", 2.0), is_repeated=False)
+    expected = repr(values)
+    start_values.discard_changed_values()
+    assert repr(values) == expected
+
+
 def test_assignment_of_a_load_is_not_restored():
     def load_sample(_, dataset, number):
         return dataset[number]

@@ -107,6 +107,10 @@ class EpochStartValues:
     def attach_loader(self, loader: object) -> None:
         self._loader, self._owners = loader, {**self._modules, **find_loader_objects(loader)}
 
+    def copy_results(self, other: "EpochStartValues") -> None:
+        """`other` has recorded a start of this process before the job's loop existed."""
+        self._results = dict(other._results)
+
     def _encode_path(self, path: str) -> str:
         name, _, key = path.rpartition(".")
         return _encode_result(get_attribute(self._owners.get(name), key))
@@ -201,7 +205,12 @@ class EpochStartValues:
     def discard_changed_values(self) -> None:
         """Call before a submission. The epoch's start may be what restores another hook's value."""
         if record := self._values.get(RECORD_KEY):
-            results = {p: t for p, t in record["results"].items() if self._encode_path(p) == t}
+            # A timestamp differs between the groups, which must still propose equal changes.
+            results = {
+                path: text
+                for path, text in record["results"].items()
+                if self._encode_path(path) == self._results.get(path, text)
+            }
             self._values[RECORD_KEY] = {**record, "results": results}
 
     def use_previous_values(self) -> AbstractContextManager[None]:

@@ -186,6 +186,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         )
         loop.replica._state.buffers.record_assignments(self._previous_buffers)
         self._previous_buffers.clear()
+        loop.epoch_start_values.copy_results(self._first_epoch_start)
         if not self._guards_hooks:
             loop.epoch_start_values.derived_attributes = ["*"]
         source = getattr(train_dataloader, "base_dataloader", train_dataloader)
