@@ -75,6 +75,20 @@ def _find_refusal(
     return None
 
 
+def _find_unconfirmed_change(command: CordonMachine, machine: Machine) -> str | None:
+    """Return why `machine`, which obeys the pool, has not synced the result of `command`."""
+    if machine.cordon and not command.is_cordoned:
+        return f"{machine.name} is cordoned again: {machine.cordon.reason}"
+    if command.is_cordoned and not machine.cordon:
+        return f"{machine.name} is uncordoned again; repeat the command"
+    if error := machine.report.write_error:
+        return (
+            f"{machine.name} obeys the command only until its launcher restarts, since {error}; "
+            "repeat the command once its disk works"
+        )
+    return None
+
+
 def set_cordon(table: MachineTable, machine: Machine, cordon: Cordon) -> None:
     table.add_event(machine, f"is cordoned: {cordon.reason}", "cordon")
     machine.cordon, machine.detail = cordon, ""
@@ -126,8 +140,9 @@ class Cordons:
                 result = CommandResult(
                     True, f"{action} {names}", is_copy_pending=has_data and command.is_cordoned
                 )
-                if not command.is_cordoned and (cordon := machines[0].cordon):
-                    result = CommandResult(False, f"{names} is cordoned again: {cordon.reason}")
+                errors = (_find_unconfirmed_change(command, machine) for machine in machines)
+                if error := next(filter(None, errors), None):
+                    result = CommandResult(False, error)
             else:
                 continue
             del self._commands[connection]

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from epochfence.pool import positions
 from epochfence.pool.absences import AnswerDelays
 from epochfence.pool.cordons import Cordons
-from epochfence.pool.deadlines import ProgressDeadlines
+from epochfence.pool.deadlines import START_SECONDS, ProgressDeadlines
 from epochfence.pool.machines import Machine
 from epochfence.pool.standbys import assign_standbys
 from epochfence.pool.table import MachineEvent, MachineTable, Reply
@@ -47,6 +47,8 @@ RETURN_SECONDS, RETURN_LIMIT_SECONDS = 1.5, 10.0
 """When a partition ends, members and launchers reconnect separately, and no vacancy is filled."""
 VOTE_SECONDS = 8.0
 """An empty disk displaces its group's voter, so a recovery first gets this long to use it."""
+VOTER_RESERVATION_SECONDS = START_SECONDS
+"""The position of a connected voter stays vacant this long if the other groups suffice."""
 DISK_WAIT_SECONDS = 5.0
 """An exchanged machine returns once the same groups have lacked disks for this long."""
 FORGET_SECONDS = 3600.0
@@ -261,6 +263,7 @@ class PoolMachine:
             if machine.connection is None or (machine.is_absent and machine.sent[0]):
                 continue
             is_recorded = bool(group and group.is_member and machine.is_provisional)
+            is_recorded &= not view.is_force_pending
             if is_recorded and machine.get_recorded_epoch(record.position) >= view.epoch:
                 machine.is_provisional = is_recorded = False
             job_id = view.job_id or record.job_id
@@ -305,6 +308,12 @@ class PoolMachine:
         is_recent = now - self._votes_began_at < VOTE_SECONDS
         return bool(self._votes) and is_recent and not view.is_recovered
 
+    def _find_reserved_groups(self, view: JobView, now: float) -> frozenset[int]:
+        """The recovery and its first epoch may need these voters, which a spare would displace."""
+        if now - self._votes_began_at > VOTER_RESERVATION_SECONDS:
+            return frozenset()
+        return view.voter_groups & {group for groups in self._votes.values() for group in groups}
+
     def _review_exchanges(self, view: JobView, now: float) -> None:
         """An exchanged machine may be faulty, so it returns only if its replacement cannot help."""
         if not view.lacks_disks:
@@ -317,6 +326,9 @@ class PoolMachine:
 
     def review_pool(self, view: JobView, now: float) -> None:
         table = self._table
+        if view.epoch_job_id:
+            for machine in table.machines.values():
+                machine.discard_foreign_epochs(view.epoch_job_id)
         self._detect_absences(view, now)
         was_empty = table.get_shape() is None
         if self._arrivals:
@@ -338,9 +350,12 @@ class PoolMachine:
             is_waiting = self._is_partition_ending(now) or self._awaits_votes(view, now)
             if may_fill := is_open and not is_waiting:
                 positions.revoke_surplus_positions(table, view)
-                may_mix_domains = now - self._arrived_at > DOMAIN_WAIT_SECONDS
                 positions.fill_vacancies(
-                    table, view, may_mix_domains=may_mix_domains, may_move=self._may_move(view, now)
+                    table,
+                    view,
+                    self._find_reserved_groups(view, now),
+                    may_mix_domains=now - self._arrived_at > DOMAIN_WAIT_SECONDS,
+                    may_move=self._may_move(view, now),
                 )
                 assign_standbys(table, view)
             elapsed_seconds = min(now - self._reviewed_at, PAUSE_SECONDS + self._interval)

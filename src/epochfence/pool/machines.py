@@ -3,6 +3,8 @@
 import math
 from collections import deque
 
+from msgspec.structs import replace
+
 from epochfence.pool.view import GroupView, JobView
 from epochfence.protocol.pool import (
     AssignMachine,
@@ -73,6 +75,12 @@ class Machine:
             self.expired_at, self.expiry_reason = None, ""
         self.report = report
         self._has_run_members |= report.launcher_id is not None
+
+    def discard_foreign_epochs(self, job_id: str) -> None:
+        """The epochs of another job than `job_id` are not comparable with its own."""
+        record = self.report.record
+        if record.recorded_epochs and record.job_id not in (None, job_id):
+            self.report = replace(self.report, record=replace(record, recorded_epochs={}))
 
     def record_group(self, group: GroupView, now: float) -> None:
         self.group_seen_at, self.has_trained_members = now, group.is_member

@@ -218,9 +218,17 @@ def _create_limits(
 
 
 def fill_vacancies(
-    table: MachineTable, view: JobView, *, may_mix_domains: bool, may_move: bool
+    table: MachineTable,
+    view: JobView,
+    reserved_groups: frozenset[int],
+    *,
+    may_mix_domains: bool,
+    may_move: bool,
 ) -> None:
-    """Spares that have missed a deadline come last, and the latest of them after all others."""
+    """Spares that have missed a deadline come last, and the latest of them after all others.
+
+    `reserved_groups` are filled only if the other groups cannot reach `min_replicas`.
+    """
     times = sorted(m.expired_at for m in table.iter_present() if m.expired_at is not None)
     for limit in (*sorted({*times[:1], *times[-1:]}), math.inf):
         spares = [
@@ -228,13 +236,16 @@ def fill_vacancies(
             for machine in table.machines.values()
             if machine.is_spare and (machine.expired_at is None or machine.expired_at < limit)
         ]
-        _assign_machines(table, view, spares, may_mix_domains=may_mix_domains, may_move=may_move)
+        _assign_machines(
+            table, view, spares, reserved_groups, may_mix_domains=may_mix_domains, may_move=may_move
+        )
 
 
 def _assign_machines(
     table: MachineTable,
     view: JobView,
     spare_machines: list[Machine],
+    reserved_groups: frozenset[int],
     *,
     may_mix_domains: bool,
     may_move: bool,
@@ -263,7 +274,15 @@ def _assign_machines(
     may_mix_domains |= len(spares) >= sum(len(team.list_vacancies()) for team in open_teams)
     limits = _create_limits(table, view, shape, teams)
     limits = replace(limits, may_mix_domains=may_mix_domains, may_move=may_move)
-    assignments = plan_assignments(open_teams, spares, limits)
+    unreserved_teams = [
+        team
+        for team in open_teams
+        if reserved_groups.isdisjoint(shape.get_groups(team.positions.start))
+    ]
+    assignments = plan_assignments(unreserved_teams, spares, limits)
+    filled_count = len({position // shape.machines_per_group for position in assignments.values()})
+    if filled_count < limits.missing_team_count and len(unreserved_teams) < len(open_teams):
+        assignments = plan_assignments(open_teams, spares, limits)
     absent = {m.position: m for m in table.machines.values() if m.is_absent}
     for machine_id, position in assignments.items():
         machine = table.machines[machine_id]

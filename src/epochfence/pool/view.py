@@ -57,11 +57,17 @@ class JobView:
     is_resizing: bool = False
     """The current epoch has another size than the last one that has saved a step."""
     awaits_disks: bool = False
-    """The recovered job stalls for a vote or for stripes that no connected group has."""
+    """The recovered job may need a vote, stripes or evidence that no connected group has."""
     silent_members: frozenset[int] = frozenset()
     """These members have not reached a new term yet, and may train under the old one."""
     head_holders: frozenset[int] = frozenset()
     """These groups have the newest step in memory, and so can be the sources of a heal."""
+    epoch_job_id: str | None = None
+    """This is the job of the recovered epoch. Unlike `job_id`, it is known before step 0."""
+    is_force_pending: bool = False
+    """No epoch has started in the generation of `epoch`, so a restart may cancel it."""
+    voter_groups: frozenset[int] = frozenset()
+    """These groups have no processes, but a responsive voter that has reported."""
 
     @property
     def is_training(self) -> bool:

@@ -103,6 +103,8 @@ class MachineReport(Message, frozen=True):
     """
     start_seconds: float | None = None
     """This is the longest time from a start of its programs until their group had connected."""
+    write_error: str = ""
+    """The last write of `record` has failed with this error, so a restart may undo it."""
 
 
 class AssignMachine(Message, frozen=True):

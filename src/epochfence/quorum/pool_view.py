@@ -1,7 +1,7 @@
 """Derives the pool's view of the job from the service's state."""
 
 from epochfence.pool.view import GroupView, JobView
-from epochfence.protocol.records import Address
+from epochfence.protocol.records import Address, Claim
 from epochfence.quorum.epochs.quorums import get_predecessors
 from epochfence.quorum.failures.links import HEAL_TIMEOUT_SECONDS, find_unreachable_groups
 from epochfence.quorum.replication.checkpoints import get_head_holders
@@ -39,6 +39,22 @@ def _is_heal_advancing(state: JobState, group: Group) -> bool:
     is_receiving = group.heal.transfer and group.heal.idle_since is None
     is_recent = state.now - group.heal.marker_changed_at < HEAL_TIMEOUT_SECONDS
     return bool(is_receiving and is_recent and progress and progress.verified_bytes)
+
+
+def _is_claim_disputed(state: JobState, claim: Claim) -> bool:
+    """Empty disks refute a claim on step 0, or one whose acknowledgement another disk lacks."""
+    if state.commit is None or claim.refuting_group is not None:
+        return True
+    if not claim.is_log_missing:
+        return False
+    # Such a claim gets no `refuting_group`, but a service with the proposing log could name one.
+    order, reports = (claim.epoch, state.saved_step + 1, claim.attempt), state.recovery.reports
+    return any(
+        0 < report.membership.first_epoch <= claim.epoch
+        and ((record := report.progress.acknowledgement) is None or record.order < order)
+        for report in map(reports.get, claim.groups)
+        if report
+    )
 
 
 def create_job_view(state: JobState, standby_address: Address | None) -> JobView:
@@ -80,10 +96,7 @@ def create_job_view(state: JobState, standby_address: Address | None) -> JobView
         job.job_id if job and has_steps else None,
         (job.generation if job else 0, state.epoch_number),
         state.is_recovered,
-        any(
-            state.commit is None or claim.refuting_group is not None or claim.is_log_missing
-            for claim in claims
-        ),
+        any(_is_claim_disputed(state, claim) for claim in claims),
         groups,
         frozenset(closed),
         _find_retention(state),
@@ -98,9 +111,17 @@ def create_job_view(state: JobState, standby_address: Address | None) -> JobView
         group_size=len(job.layouts) if job else 0,
         has_proposing_log=bool(epoch and epoch.job.log_id == state.history.term_record.log_id),
         is_resizing=bool(epoch and get_predecessors(epoch, state.history.logged_commit)),
-        awaits_disks=stall is not None and stall[0] in ("unconfirmed_epoch", "missing_data"),
+        awaits_disks=(stall is not None and stall[0] in ("unconfirmed_epoch", "missing_data"))
+        or any(claim.is_log_missing for claim in claims),
         silent_members=frozenset(
             g.id for g in state.get_members() if is_new_term and g.id not in groups
         ),
         head_holders=holders,
+        epoch_job_id=epoch.job.job_id if epoch and state.is_recovered else None,
+        is_force_pending=bool(job and epoch and job.generation > epoch.job.generation),
+        voter_groups=frozenset(
+            voter.hello.group
+            for voter in state.voters.iter_reported()
+            if state.is_voter_responsive(voter)
+        ),
     )

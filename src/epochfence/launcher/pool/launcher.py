@@ -150,6 +150,7 @@ class PoolLauncher(Launcher):
             time.monotonic() < self._resuming_until,
             program_phase=self._get_program_phase(),
             start_seconds=self._update_start_seconds(),
+            write_error=self._write_error,
         )
 
     def _update_start_seconds(self) -> float | None:
