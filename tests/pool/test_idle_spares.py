@@ -158,6 +158,7 @@ def test_spares_replace_two_machines_after_an_interrupted_step(is_disputed):
     for name in ("s0", "s1"):
         pool.connect_machine(create_record(name))
     pool.run_for(COLD_START_SECONDS + STEP_SECONDS)
+    assert ("recover --force" in pool.get_status("s1").detail) == is_disputed
     check_promise(None not in pool.get_positions().values())
 
 

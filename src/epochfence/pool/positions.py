@@ -15,6 +15,10 @@ from epochfence.protocol.pool import NO_EPOCH, EpochKey, PoolShape
 from epochfence.protocol.records import STRIPE_COPY_COUNT
 
 TOLERATED_DISK_COUNT = STRIPE_COPY_COUNT - 1
+DISPUTED_STEP_DETAIL = (
+    "not used, since more empty disks could drop a step that may have been saved; start the absent "
+    "machines, or restart the service with a lower --min-replicas and run `recover --force`"
+)
 
 
 def is_new_job(table: MachineTable, view: JobView) -> bool:
@@ -283,6 +287,9 @@ def _assign_machines(
     filled_count = len({position // shape.machines_per_group for position in assignments.values()})
     if filled_count < limits.missing_team_count and len(unreserved_teams) < len(open_teams):
         assignments = plan_assignments(open_teams, spares, limits)
+    if view.has_disputed_step and max(0, limits.empty_leader_count) < limits.missing_team_count:
+        for machine in (each for each in spare_machines if each.id not in assignments):
+            machine.detail = DISPUTED_STEP_DETAIL
     absent = {m.position: m for m in table.machines.values() if m.is_absent}
     for machine_id, position in assignments.items():
         machine = table.machines[machine_id]
