@@ -687,6 +687,11 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [Errors of the status that stay open](status-errors-that-stay-open.md)
 - [One group saves a stuck bit](single-group-saves-a-stuck-bit.md)
 - [The disk of a cordoned machine did not vote](left-disk-did-not-vote.md)
+- [A cordon was confirmed without a sync](cordon-confirmed-without-a-sync.md)
+- [An epoch that the job never started froze its pool](unstarted-epoch-froze-the-pool.md)
+- [A spare displaced a vote that the recovery needed](spare-displaced-a-needed-vote.md)
+- [A disputed step kept spares idle](disputed-step-kept-spares-idle.md)
+- [A connected but faulty machine keeps its position](connected-faulty-machine-keeps-its-position.md)
 - [One machine's failures ended the launchers of healthy machines](faulty-machine-ended-healthy-launchers.md)
 - [A member's SIGTERM ended all launchers of its group](member-signal-ended-sibling-launchers.md)
 - [The end of a stage ended the launchers of an incomplete group](stage-end-lost-incomplete-group.md)
