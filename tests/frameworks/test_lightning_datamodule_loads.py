@@ -199,3 +199,24 @@ def test_copy_that_a_repeated_hook_or_a_load_assigns_is_accepted(assigned_value)
     copies.compare_copies({"level": 2})
     dataset.offset = assigned_value
     assert copies.has_outdated_copies and not copies.find_outdated_copy({"level": 2})
+
+
+def test_value_that_does_not_follow_a_hooks_change_of_the_entry_is_no_copy():
+    """A flag for odd epochs equals the epoch's index only in the first two."""
+    dataset, (*_, values) = LevelDataset({}, 1), create_copies()
+    copies = LoaderCopies({"dataset": dataset}, {"level": 1}, values)
+    copies.compare_copies({"level": 2})
+    assert copies.has_outdated_copies and not copies.find_outdated_copy({"level": 3})
+
+
+@parametrize_trigger("level", 1, 2, "an unrelated value has changed like an entry")
+def test_unrelated_statistic_of_the_dataset_is_no_copy(level):
+    """The statistic becomes 2 while the entry is `level`, and the entry is 2 in the next step."""
+    dataset, values = LevelDataset({}, 1), {}
+    copies = LoaderCopies({"dataset": dataset}, {"level": 1}, values)
+    dataset.offset = 2
+    copies.record_copies({"level": level})
+    copies.record_copies({"level": 2})
+    restarted = LoaderCopies({"dataset": LevelDataset({}, 1)}, {"level": 1}, values)
+    restarted.compare_copies({"level": 2})
+    check_promise(not restarted.find_outdated_copy({"level": 2}), values)

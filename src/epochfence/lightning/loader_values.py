@@ -78,21 +78,28 @@ class LoaderCopies:
         self._initial_values, self._initial_entries = _read_values(roots), _read_values(state)
         self._known_copies: dict[str, str] = {}
         """By a value's path, that of its entry, for all copies that this process has observed."""
-        self._outdated: dict[str, tuple[str, object]] = {}
-        """The copies that differed from their entries after the load, with their values then."""
+        self._last_values = self._initial_values
+        self._independent_paths: set[str] = set()
+        """These values have changed to a value that no entry had, and so are no copies."""
+        self._outdated: dict[str, tuple[str, object, object]] = {}
+        """The copies that differed from their entries after the load, with both values then."""
 
     def record_copies(self, state: dict[str, Any]) -> None:
         """Call before each submission."""
         initial, copies = self._initial_entries, dict[str, str]()
+        entries, values = _read_values(state), _read_values(self._roots)
         changes = {
             (initial[path], entry): path
-            for path, entry in _read_values(state).items()
+            for path, entry in entries.items()
             if initial.get(path, entry) != entry
         }
-        for path, value in _read_values(self._roots).items() if changes else ():
+        for path, value in values.items():
+            if value != self._last_values.get(path) and value not in entries.values():
+                self._independent_paths.add(path)
             entry_path = changes.get((self._initial_values.get(path), value))
-            if entry_path and len(copies) < MAX_COPY_COUNT:
+            if entry_path and path not in self._independent_paths and len(copies) < MAX_COPY_COUNT:
                 copies[path] = entry_path
+        self._last_values = values
         self._known_copies |= copies
         self._values.pop(_RECORD_KEY, None)
         if copies:
@@ -107,7 +114,7 @@ class LoaderCopies:
             if entries.get(entry_path) == self._initial_entries[entry_path]
         }
         self._outdated = {
-            path: (entry_path, values[path])
+            path: (entry_path, entries[entry_path], values[path])
             for path, entry_path in (copies | self._values.get(_RECORD_KEY, {})).items()
             if path in values and entries.get(entry_path, values[path]) != values[path]
         }
@@ -117,10 +124,10 @@ class LoaderCopies:
         return bool(self._outdated)
 
     def find_outdated_copy(self, state: dict[str, Any]) -> str:
-        """Describe a copy that the repeated hooks and the loader have not changed either."""
+        """Describe a copy if the hooks and the loader have changed neither it nor its entry."""
         entries, values = _read_values(state), _read_values(self._roots)
         outdated, self._outdated = self._outdated, {}
-        for path, (entry_path, value) in outdated.items():
-            if values.get(path) == value != entries.get(entry_path, value):
-                return f"{path} at {value}, although {entry_path!r} is {entries[entry_path]}"
+        for path, (entry_path, entry, value) in outdated.items():
+            if values.get(path) == value and entries.get(entry_path) == entry:
+                return f"{path} at {value}, although {entry_path!r} is {entry}"
         return ""
