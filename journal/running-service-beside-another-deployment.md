@@ -12,7 +12,21 @@
 
 **Cost.** An inactive job with waiting groups reads the index every 5 s.
 
-**Limit.** A force still acts on the last index that the service has read. That is up to 5 s old, or older while the store is unreachable or the service still counts a group as a member.
+## A force on an outdated index
+
+The periodic read left a force on an index that was up to 5 s old, or older while the store was unreachable or a group was still a member. Three further scenarios lost the successor's upload.
+
+| Case | Fix |
+|---|---|
+| The witness is unreachable. A recovered service accepted the force, since it had not sealed the index itself. | It refuses the force, as the manual already said. |
+| The last read precedes the successor's write. | The forced epoch waits for a conditional write of the index, by the mechanism that removes a seal. If that write finds a later term, the recovery is repeated, which cancels the force. A stalled job also reads the index while it has members. |
+| With `--no-witness`, a force needs no store. | The retention keeps the newest upload of a history that a force has left, if another term wrote it. |
+
+**Rejected.** A refusal of every force whose index is older than a few seconds would refuse correct commands at random, and no read excludes a later write. The marker `unlisted` would keep the upload's objects, but `export` reads only listed uploads.
+
+**Cost.** With a full or unreachable witness, a force on a running service now needs a restart with another `--checkpoint-url`. A kept upload is never deleted, also if the operator has abandoned it on purpose by a force and a rollback in a later term.
+
+**Limit.** Without a witness, a force while the store is unreachable still continues from the disks. So does a force on a service that has not recovered, if another service seals the index after the last periodic read. The upload is kept in both cases.
 
 **On real processes.** The tester's script of the force passed in one run, and that of the new run in one run with empty disks and one with old disks. An older reproduction that had failed in 2 of 4 runs passed in 4 of 4.
 

@@ -6,6 +6,8 @@ from scenarios.test_known_recoveries import permit_next_run
 from scenarios.test_store_identity import set_options
 from scenarios.test_witness import erase_machines, start_job
 
+from epochfence.quorum.store import index as store_index
+
 
 def run_until_step(runner, service, final_step):
     runner.job.final_step = final_step
@@ -26,10 +28,10 @@ def test_end_of_another_deployments_run_does_not_end_the_new_run(other_steps):
     assert get_status(runner).saved_step == 60
 
 
-def continue_beside_partitioned_service():
+def continue_beside_partitioned_service(options=""):
     """Service A does not notice that B takes over groups 1 and 2."""
-    runner, store = start_job()
-    set_options(runner, upload_interval=5)
+    runner, store = start_job(options=options)
+    set_options(runner, upload_interval=5, retained_uploads=1)
     runner.run_script("sleep 5\nblock A B\nblock B A\nreach 0,1,2 B\npower-off 0")
     runner.run_script("start B\nsave-steps B 1,2 30")
     return runner, store
@@ -63,3 +65,54 @@ def test_force_on_a_partitioned_service_keeps_the_upload_of_its_successor():
     runner.run_script("expect A 'stall_reason~has not stopped in order'")
     runner.run_script("force A\nsleep 3\nexpect A counters.epochs>1\nsave-steps A 0,1,2")
     assert runner.job.invariants.last_epoch.base_commit.value == upload.commit.value
+
+
+def abandon_successor(options=""):
+    """Return the last upload of service B, whose disks are then lost."""
+    runner, store = continue_beside_partitioned_service(options)
+    store.unreachable_hosts.add("service-0")
+    runner.run_script("sleep 10\npower-off 1,2\nsleep 1\nabandon-history")
+    assert store.index.uploads[-1].step > get_status(runner).saved_step
+    return runner, store, store.index.uploads[-1]
+
+
+def test_running_service_refuses_a_force_while_its_witness_is_unreachable():
+    runner, store, upload = abandon_successor()
+    return_to_first_service(runner)
+    runner.run_script("force A\nsleep 10")
+    assert runner.job.invariants.last_epoch.job.generation == 0
+    store.unreachable_hosts.clear()
+    runner.run_script("sleep 10\nforce A\nsleep 10\nforce A\nsleep 3\nsave-steps A 0,1,2")
+    assert runner.job.invariants.last_epoch.base_commit.value == upload.commit.value
+
+
+def test_force_on_an_outdated_index_starts_no_epoch(monkeypatch):
+    """The service has read the index before its successor wrote it."""
+    monkeypatch.setattr(store_index, "REFRESH_SECONDS", 1000.0)
+    runner, store, upload = abandon_successor()
+    return_to_first_service(runner)
+    assert not get_status(runner).upload.error
+    store.unreachable_hosts.clear()
+    runner.run_script("force A\nsleep 10")
+    runner.run_script("expect A 'stall_reason~has not stopped in order'")
+    runner.run_script("force A\nsleep 3\nsave-steps A 0,1,2")
+    assert runner.job.invariants.last_epoch.base_commit.value == upload.commit.value
+
+
+def test_retention_keeps_the_upload_that_a_force_has_not_seen():
+    runner, store, upload = abandon_successor("no_witness=true")
+    return_to_first_service(runner)
+    runner.run_script("force A\nsleep 3\nsave-steps A 0,1,2")
+    store.unreachable_hosts.clear()
+    runner.run_script("sleep 40\nlose-disk 2\nstart 2\nsleep 40\nkill A\nstart A\nsleep 40")
+    abandoned, newest = store.index.uploads
+    assert abandoned == upload and newest.step > upload.step
+
+
+def test_retention_deletes_the_upload_from_which_a_force_has_continued():
+    runner, store, upload = abandon_successor("no_witness=true")
+    store.unreachable_hosts.clear()
+    return_to_first_service(runner)
+    runner.run_script("force A\nsleep 10\nforce A\nsleep 3\nsave-steps A 0,1,2\nsleep 20")
+    (newest,) = store.index.uploads
+    assert newest.step > upload.step and newest.epoch.job.generation == 1

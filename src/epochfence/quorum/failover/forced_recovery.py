@@ -121,6 +121,7 @@ def _roll_back_to_upload(
     state.add_incident("forced_recovery", risk, delays_step=False)
     state.add_notice(f"the operator forces the recovery. {risk}")
     generations.start_generation(state, was_recovered=True)
+    coordinator.require_index_write(state)
     point = RestorePoint(upload.commit, upload.schedule, upload.epoch.holders, upload.time)
     rollback = RollBackJob(state.epoch.job.full_id, upload.step)
     state.set_operation(JobOperation(rollback, None, state.now, uploaded_point=point))
@@ -173,6 +174,7 @@ def handle_recover(state: JobState, command: Recover) -> CommandResult:
     state.add_notice(f"the operator forces the recovery. {risk}")
     if state.is_recovered:
         generations.start_generation(state, was_recovered=True)
+        coordinator.require_index_write(state)
     if has_lost_update:
         state.history.adopt_step(None)
         require_epoch_change(state, f"the operator dropped step {state.saved_step + 1}")

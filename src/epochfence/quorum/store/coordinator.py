@@ -90,12 +90,23 @@ def find_force_obstacle(state: JobState, job: JobRecord | None) -> str | None:
     if settings is None or settings.url != view.url or (view.is_known and not view.error):
         return None
     has_witness = settings.uses_witness or (job is not None and job.witness is not None)
-    if not (state.store.may_be_sealed if state.is_recovered else has_witness):
+    # Another service may have sealed the index, also since this one has recovered.
+    if not (has_witness or state.store.may_be_sealed):
         return None
     return (
         f"no force is accepted, since the index in {view.url} may be sealed and is unreachable; "
         f"to continue without that store, run {store_index.FORCE_WITHOUT_STORE}"
     )
+
+
+def require_index_write(state: JobState) -> None:
+    """Let a force on a recovered service take effect only after a write to the job's witness.
+
+    The write fails if another service has claimed the index since this one has read it. The
+    recovery is then repeated, which cancels the force.
+    """
+    if state.epoch and state.epoch.job.witness and not store_index.is_term_superseded(state):
+        state.store.set_may_be_sealed(store_index.is_witness_of(state, state.epoch.job))
 
 
 def configure_new_job(state: JobState, job: JobRecord) -> JobRecord:

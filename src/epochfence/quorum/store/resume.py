@@ -164,7 +164,11 @@ def _is_job_inactive(state: JobState) -> bool:
 
 def may_need_upload(state: JobState) -> bool:
     """Return whether groups wait for an epoch of a job that another service may have continued."""
-    return _is_job_inactive(state) and bool(_list_arrived_groups(state))
+    if _is_job_inactive(state):
+        return bool(_list_arrived_groups(state))
+    times = state.history.commit_times
+    is_stalled = not times or state.now >= times[-1] + store_index.REFRESH_SECONDS
+    return is_stalled and bool(state.change.causes) and bool(_list_arrived_groups(state))
 
 
 def record_arrivals(state: JobState) -> None:

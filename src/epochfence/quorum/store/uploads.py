@@ -1,5 +1,7 @@
 """Has the holders upload a checkpoint, and publishes it in the index once it is complete."""
 
+from itertools import pairwise
+
 from msgspec.structs import replace
 
 from epochfence.protocol.records import CommitRecord, Snapshot, StoreSettings
@@ -14,6 +16,7 @@ from epochfence.quorum.state import JobState
 from epochfence.quorum.state.storage import CheckpointWrite
 from epochfence.quorum.store import index as store_index
 from epochfence.quorum.store.stripes import assign_stripes, is_available
+from epochfence.recovery.ancestry import is_ancestor
 
 
 def get_last_commit(state: JobState) -> CommitRecord:
@@ -96,6 +99,25 @@ def _start_upload(state: JobState) -> None:
         store.fail_upload(f"no group can write a checkpoint of step {step}", state.now)
 
 
+def _is_abandoned_by_force(upload: Upload, successor: Upload) -> bool:
+    """Return whether a force has started the history of `successor`, which lacks `upload`."""
+    is_forced = successor.epoch.job.generation > upload.epoch.job.generation
+    is_same_term = successor.epoch.term == upload.epoch.term
+    return is_forced and not (
+        is_same_term or is_ancestor(upload.commit, upload.epoch, successor.epoch)
+    )
+
+
+def _select_retained_uploads(uploads: tuple[Upload, ...], count: int) -> tuple[Upload, ...]:
+    """Return the last `count` uploads, and the newest one of each history that a force has left.
+
+    That force may not have seen the upload, which can be the only copy of its steps.
+    """
+    pairs = list(pairwise(uploads))[: max(0, len(uploads) - count)]
+    abandoned = (upload for upload, successor in pairs if _is_abandoned_by_force(upload, successor))
+    return (*abandoned, *uploads[-count:])
+
+
 def _publish_upload(state: JobState, upload: Upload, settings: StoreSettings) -> None:
     view = state.store.view
     assert view.url is not None and view.index is not None and state.job is not None
@@ -105,7 +127,7 @@ def _publish_upload(state: JobState, upload: Upload, settings: StoreSettings) ->
         state.add_effect(DeleteUploads(view.url, tuple(each.name for each in view.index.uploads)))
         state.request_advance()
     elif store_index.can_write_index(state):
-        uploads = (*view.index.uploads, upload)[-settings.retained_uploads :]
+        uploads = _select_retained_uploads((*view.index.uploads, upload), settings.retained_uploads)
         store_index.write_index(
             state, state.job, replace(view.index, uploads=uploads, is_sealed=False)
         )
