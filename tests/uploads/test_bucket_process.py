@@ -52,6 +52,24 @@ def test_request_succeeds_after_a_signal_to_the_child(s3_server, number):
     assert store.read_object("key") == data
 
 
+def test_child_that_never_answers_is_replaced(s3_server, monkeypatch):
+    store = open_isolated_store(url := s3_server.create_bucket(), 60)
+    store.write_object("key", b"data")
+    sender = bucket_process._get_request_sender(os.getpid())
+    process = sender._child._process
+    with monkeypatch.context() as patch:  # No SIGCONT ends this pause.
+        patch.setattr(bucket_process._ChildProcess, "resume_process", lambda _: None)
+        process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WNOWAIT)
+        with pytest.raises(StoreError, match="no answer"):
+            open_isolated_store(url, 0.001).write_object("key", b"late")
+        try:
+            wait_for_result(lambda: process.returncode)
+        finally:
+            process.kill()
+    assert store.read_object("key") == b"data"
+
+
 def test_child_exits_with_its_parent_during_a_request(s3_server):
     s3_server.held_text = "held"
     command = [sys.executable, "-c", KILLED_PROGRAM, s3_server.create_bucket()]

@@ -17,6 +17,7 @@ from contextlib import suppress
 from functools import cache, partialmethod
 from typing import Any
 
+from epochfence.objectstore import timeouts
 from epochfence.objectstore.client import (
     BucketStore,
     ObjectStore,
@@ -30,6 +31,8 @@ from epochfence.transport.sockets import register_socket
 
 ATTEMPT_COUNT = 2
 """A signal may end the child before it has begun to ignore that signal."""
+HANG_TIMEOUT_FACTOR = timeouts.ATTEMPT_COUNT * timeouts.MAX_TIMEOUT_FACTOR
+"""Times a request's timeout, it is the longest time for which `TimedStore` awaits an answer."""
 _VARIABLE_PREFIXES = ("AWS_", "GOOGLE_")
 
 
@@ -76,14 +79,18 @@ class _RequestSender:
         self._lock = threading.Lock()
         self._child: _ChildProcess | None = None
 
-    def send_request(self, request: object) -> Any:
-        """Return the child's answer. Raises OSError, EOFError or UnpicklingError if it exits."""
+    def send_request(self, request: object, timeout_seconds: float | None) -> Any:
+        """Return the child's answer. Raises OSError, EOFError or UnpicklingError if it exits.
+
+        After a TimeoutError, later requests use a new child, and the old one ends once unused.
+        """
         with self._lock:
             if not (self._child and self._child.is_usable):
                 self._child = _ChildProcess()
             child = self._child
             child.resume_process()
         connection, child_socket = map(register_socket, socket.socketpair())
+        connection.settimeout(timeout_seconds)
         try:
             with connection, connection.makefile("rwb") as file:
                 with child_socket:
@@ -109,10 +116,15 @@ class _BucketProxy:
         self.url, self._timeout_seconds = url, timeout_seconds
 
     def _call_method(self, name: str, *arguments: str | bytes | Sequence[str]) -> Any:
+        # `delete_prefix` sends any number of requests to the bucket.
+        seconds = None if name == "delete_prefix" else HANG_TIMEOUT_FACTOR * self._timeout_seconds
         for _ in range(ATTEMPT_COUNT):
             try:
                 request = self.url, self._timeout_seconds, name, arguments
-                result = _get_request_sender(os.getpid()).send_request(request)
+                result = _get_request_sender(os.getpid()).send_request(request, seconds)
+            except TimeoutError:  # No caller awaits a repetition.
+                result = StoreError(f"cannot access {self.url}: its client process gave no answer")
+                break
             except (OSError, EOFError, pickle.UnpicklingError) as error:
                 result = StoreError(f"cannot access {self.url}: its client process failed: {error}")
             else:
