@@ -7,11 +7,13 @@
 **Cause.** All ranks 0 had crashed, and a standby took over without the commit. The recovery adopted the acknowledged step, and
 the next epoch saved it again.
 
-**Decision.** No promise is broken: both calls saw the saved state, and nothing was computed differently. The callback was never
-promised to run only once. The API page now names this case. The code is unchanged, and there is no new test.
+**Wrong guess.** Two reviews left it open. The rank cannot omit the second `SaveState`, which also saves its copy and ends the step in its queue. DiLoCo and the frameworks record steps through `on_saved`,
+so each of the four interfaces seemed to need a filter. But they need a second call only if they have computed the step again.
 
-**Second review, for 0.7.0 (K16).** It stays open, by analysis. The rank cannot omit the second `SaveState`, which also saves its copy and ends the step in its queue. The Replica cannot omit the call either,
-since DiLoCo and the frameworks record the repeated step through the same argument. A fix needs a filter around the program's callback in each of the four interfaces.
+**Fix.** The Replica omits the call if the index, the checksum and the job id equal those of the previous one, and it has begun no computation of that step or an earlier one since. The history still records both saves.
 
-A verification before `on_saved` would not prevent a flipped bit, which can also flip during the call. It would add one checksum to each step's critical path: 8 to 9 ms for 256 MiB on one core.
-Both cases have expected failures.
+**Tests.** `test_on_saved_is_called_once_if_a_later_epoch_saves_the_step_again` failed without the fix. The former expected failure counted the simulator's `SaveState` effects, which still repeat.
+It now checks that such a repetition meets the filter's condition. No test joins both parts on real processes.
+
+**Open.** A verification before `on_saved` would not prevent a flipped bit, which can also flip during the call. It would add one checksum to each step's critical path: 8 to 9 ms for 256 MiB on one core.
+That case has an expected failure.

@@ -7,6 +7,7 @@ import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -334,6 +335,19 @@ def test_on_saved_may_use_the_saved_state_and_request_a_drain(state):
     with pytest.raises(MemberReleased), replica:
         run_steps(replica, 1_000_000)
     assert indexes[:3] == [1, 2, 3] and indexes[-1] == state["weights"][0]
+
+
+def test_on_saved_is_called_once_if_a_later_epoch_saves_the_step_again(state, monkeypatch):
+    indexes, announce_saved_step = [], Replica._announce_saved_step
+
+    def announce_in_two_epochs(replica, saved):
+        announce_saved_step(replica, saved)
+        announce_saved_step(replica, replace(saved, epoch=saved.epoch + 1))
+
+    monkeypatch.setattr(Replica, "_announce_saved_step", announce_in_two_epochs)
+    with Replica(state, add_gradient, on_saved=lambda step: indexes.append(step.index)) as replica:
+        run_steps(replica, 3, {"gradient": np.zeros(4, np.float32)})  # The checksums are equal.
+    assert indexes == [1, 2, 3]
 
 
 @pytest.mark.filterwarnings("ignore:.*fork")

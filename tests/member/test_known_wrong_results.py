@@ -52,7 +52,7 @@ def run_program(source):
     return subprocess.check_output([sys.executable, "-c", source], text=True, timeout=120).strip()
 
 
-@parametrize_trigger("length", 4, 1 << 18, "a native fork runs no Python fork handler")
+@pytest.mark.parametrize("length", [4, 1 << 18])
 def test_native_child_of_the_update_reads_the_gradients(state, length):
     """The child runs only `strlen`, since Python code could wait forever for the parent's GIL."""
     libc, stack = ctypes.CDLL(None), np.zeros(1 << 16, np.uint8)
@@ -66,8 +66,7 @@ def test_native_child_of_the_update_reads_the_gradients(state, length):
 
     with Replica(state, apply_update) as replica:
         run_steps(replica, 3, {"gradient": np.full(length, 2, np.float32)})
-    assert state["weights"][0] in (0, 3)
-    check_promise(state["weights"][0] == 3, state)
+    assert state["weights"][0] == 3
 
 
 @pytest.mark.skipif(not find_spec("jax"), reason="needs JAX")

@@ -1,5 +1,7 @@
 """Known issues of recoveries, with and without a store."""
 
+from itertools import groupby
+
 import pytest
 from jobs.known_issues import check_promise, parametrize_trigger
 from msgspec.structs import replace
@@ -7,17 +9,18 @@ from scenarios.runner import ScenarioRunner
 from scenarios.scripted_job import COMMIT, EMPTY_REPORT, ScriptedJob, create_epoch, create_report
 from scenarios.test_growth_declaration import request_growth
 from scenarios.test_known_omissions import get_status, start_scenario
-from scenarios.test_known_omissions import received_steps as received_steps
 from scenarios.test_store_identity import (
     restore_backup_from_before_the_store,
     resume_job,
 )
 from scenarios.test_witness import erase_machines, start_job, stop_job
 
+from epochfence.protocol.rank_messages import Compute
 from epochfence.protocol.records import EpochRecord
 from epochfence.protocol.service_messages import Position, Resize
 from epochfence.rank.effects import SaveState
 from epochfence.testing.simulator.data_model import Disk
+from epochfence.testing.simulator.member import MemberProcess
 
 
 def permit_next_run(runner):
@@ -152,13 +155,29 @@ def test_hang_in_the_first_computation_of_a_resume_is_detected(was_stopped):
     check_promise(job.get_status().counters["removals"])
 
 
-@parametrize_trigger("fault", "kill", "lose-disk", "only the leaders and the log had the commit")
-def test_rank_gets_on_saved_once_per_step(received_steps, fault):
+@pytest.mark.parametrize("fault", ["kill", "lose-disk"])
+def test_step_that_is_saved_again_directly_follows_its_equal_first_save(monkeypatch, fault):
+    """With "lose-disk", no commit survives. The Replica omits `on_saved` for such a repetition."""
+    effects, execute_effect = [], MemberProcess._execute_effect
+
+    def record_effect(member, effect):
+        if isinstance(effect, Compute | SaveState) and (member.group, member.rank) == (0, 1):
+            effects.append(effect)
+        execute_effect(member, effect)
+
+    monkeypatch.setattr(MemberProcess, "_execute_effect", record_effect)
     runner = start_scenario("group_size=2")
     runner.run_script("hold A 0,1,2 Directive\nwait-held A\nrelease A\nsleep 0.01")
     for leader, _ in runner.job.members:
         leader.is_machine_off = True
         leader.kill(is_silent=True)
     runner.run_script(f"{fault} A\nstart A,0,1,2\nsave-steps A 0,1,2")
-    steps = received_steps[SaveState, 0, 1]
-    check_promise(len(set(steps)) == len(steps), steps)
+    saves = [(each.step, each.checksum) for each in effects if isinstance(each, SaveState)]
+    steps = [step for (step, _), _ in groupby(saves)]
+    assert len(set(steps)) == len(steps) == len(saves) - (fault == "lose-disk")
+    saved_step = 0
+    for effect in effects:
+        if isinstance(effect, SaveState):
+            saved_step = effect.step
+        else:
+            assert effect.step > saved_step

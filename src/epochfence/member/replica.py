@@ -68,7 +68,7 @@ from epochfence.state.metrics import (
     separate_metrics,
     validate_weight,
 )
-from epochfence.state.sparse import SparseGradient, copy_gradient
+from epochfence.state.sparse import SparseGradient, copy_gradient, list_arrays
 from epochfence.state.update import GROUP_SUM_KEY
 
 __all__ = ["GROUP_SUM_KEY", "JobRollback", "Replica", "SavedStep", "SparseGradient", "Step"]
@@ -191,6 +191,8 @@ class Replica:
         self._environment[COMPRESSION_KEY] = str(compression)
         self._runtime: MemberRuntime | None = None
         self._identity: JobIdentity | None = None
+        self._announced: tuple[int, str, str | None] | None = None
+        """The index, checksum and job id of the last saved step, unless it is computed again."""
         self._unsubmitted: Compute | None = None
         self._refused_gradients: Gradients | None = None
         self._is_wait_refused = self._is_iterator_new = False
@@ -392,7 +394,7 @@ class Replica:
     ) -> object:
         gradients, self._applied_metrics = separate_metrics(gradients)
         try:
-            with share_buffers_with_forks():
+            with share_buffers_with_forks(list_arrays(gradients)):
                 return self._apply_update(state, gradients, step_index)
         except ValueError as error:
             if _is_write_error(error):
@@ -401,7 +403,7 @@ class Replica:
 
     def _call_compute_summand(self, gradients: Gradients) -> float:
         assert self._compute_summand is not None
-        with share_buffers_with_forks():
+        with share_buffers_with_forks(list_arrays(gradients)):
             return self._compute_summand(separate_metrics(dict(gradients))[0])
 
     @property
@@ -414,7 +416,9 @@ class Replica:
             history.write_saved_step(saved)
         if self._tracer:
             self._tracer.record_step(saved, self.extend_deadline(RELEASE_TIMEOUT_SECONDS))
-        if self._on_saved:
+        # A recovery that finds no commit of a saved step saves it again, in a later epoch.
+        previous, self._announced = self._announced, (saved.index, saved.checksum, self.job_id)
+        if self._on_saved and self._announced != previous:
             metrics = self._applied_metrics if saved.index else StepMetrics({})
             sums = metrics.compute_sums(saved.batch_count)
             saved = replace(saved, metrics=dict(metrics.means), metric_sums=sums)
@@ -539,6 +543,8 @@ class Replica:
             else:
                 self._unsubmitted, self._step_started_at = command, time.monotonic()
                 self._batches.begin_computation(command)
+                if self._announced and command.step <= self._announced[0]:
+                    self._announced = None
                 self._has_trained |= not command.is_warmup
                 self._computed_step = self._computed_step if command.is_warmup else command.step
         try:

@@ -51,6 +51,14 @@ class ChangedRows:
     rows: Mapping[str, Array]
 
 
+def list_arrays(gradients: Mapping[str, Array | SparseGradient]) -> list[Array]:
+    arrays = [each for each in gradients.values() if isinstance(each, np.ndarray)]
+    if len(arrays) < len(gradients):
+        sparse = (each for each in gradients.values() if isinstance(each, SparseGradient))
+        arrays += (array for each in sparse for array in (each.indexes, each.values))
+    return arrays
+
+
 def copy_gradient(gradient: Array | SparseGradient) -> Array | SparseGradient:
     if isinstance(gradient, SparseGradient):
         return SparseGradient(np.array(gradient.indexes), np.array(gradient.values), gradient.shape)
