@@ -12,3 +12,7 @@ A step hook separates those from an optimizer's own entries, such as Prodigy's `
 **Cost.** Each inner step reads the entries of `param_groups` once: 21 µs for an AdamW with two groups.
 
 **Test.** `test_changes_after_a_break_from_a_held_iterator_apply`.
+
+**Why the `state` stays open.** Under a held iterator, no code of the library runs between the last inner step and the release. `state.clear(); break` and `break; state.clear()` therefore look the same.
+The first belongs to the undone step, which the next loop repeats, and the second must stay. A prototype that kept the cleared state made the second exact (largest error 0 instead of 0.0033),
+and the first wrong (0.0014 instead of 0). A refusal would equally hit the first, which is correct today. `test_inner_state_that_is_cleared_after_a_break_stays_empty` remains an expected failure.

@@ -18,3 +18,7 @@
 **Cost.** One group with 4.2M parameters in four fragments and AdamW ran alternately with 0.6.0 on a loaded machine. The median time between two outer steps' computations was 78, 78 and 58 ms instead of 64, 66 and 52 ms, with all fixes of DiLoCo. Closing took 0.05 to 0.12 s longer. The file has the size of the inner optimizer's state, and with fragments also that of the model.
 
 **Tests.** `test_diloco_combinations.py` and `test_diloco_rules.py`, which also has strict expected failures for the open cases. The reference in `test_diloco.py` now synchronizes all fragments in its final step.
+
+**A removed contributor.** A group that is removed for its checksum gets no `on_saved`, although its batches count. It sees step 4, a warm-up of step 4, and then step 7. A prototype kept the inner state of such an undecided step,
+and passed `test_removed_contributor_keeps_the_inner_step_of_its_saved_batches`. But a group that was 8 s late, whose batches did not count, then kept them in its optimizer too: the error against the reference was 0.0035 instead of 0.
+That fault is far more common, so the prototype was dropped. A fix needs the heal to tell a group whether the step that it missed has its batches, which is a new rule of the protocol.

@@ -19,6 +19,7 @@ a refuting group is needed, and three lacking groups or all holders. Had the ste
 Even then the step stays adopted, and is dropped only if its update cannot be fetched. The retention can also prune an intact disk, as pool seed 5 showed, but only once every member has synced a commit of that step or a later one. The step is then no claim.
 The simulator requires that the flag concerns an adopted step only in a group with an injected loss.
 
-**Open.** A stripe whose header is intact and whose chunks are corrupt still needs a force. So do, by the code, a rank's disk that names the job but has no stripe, and an old rank of a group that has entered a later epoch before a second power loss.
+**Open.** A stripe whose header is intact and whose chunks are corrupt still needs a force. So do a rank's disk that names the job but has no stripe, and an old rank of a group that has entered a later epoch before a second power loss. All three have expected failures.
+In the last case, the disk must become old in the second power loss, before another group has fetched the update. The job resumed in each tried schedule in which it was old before that epoch.
 
 **Tests.** `tests/scenarios/test_incomplete_updates.py`, which also has the cases that must keep the step, and `test_job_resumes_beside_two_damaged_rank_disks`. Both had expected failures.

@@ -20,4 +20,16 @@ The flag has a key of its own, so an older update replays as before. That point 
 
 **Open.** A loop without `accumulate=True` has no such point. A reset inside a batch, a partial reset and a decay still count per batch.
 
+Two further fixes were prototyped, and ran two steps of three batches in a plain loop, with a saved value of 4. Each makes a correct program wrong, or would refuse it:
+
+| Each batch runs | Expected | Today | An observed `zero_` is a reset | A batch that ends at zero is a reset |
+|---|---|---|---|---|
+| `c.zero_(); c += 1` | 3 | 13 | 3 | 13 |
+| `c += 1; c.zero_()` | 0 | 16 | 0 | 0 |
+| `old = int(c); c.zero_(); c += old + 1` | 10 | 10 | 48 | 10 |
+| `c -= 1` | -2 | -2 | -2 | 0 |
+
+No observer of the buffer can be exact. With a saved 4, a program that logs `int(c)`, resets it and adds a count of 5 makes the same calls with the same values as the third row, and expects 15 instead of 7.
+They differ only in the data flow through a Python number. A trial with another saved value would show it, but would compute every step twice. A fix therefore needs a declaration of the reset, which is a new interface.
+
 **Tests.** `tests/frameworks/test_summed_buffers.py`, and `test_reset_of_a_summed_buffer_counts_once` with its expected failure.

@@ -58,6 +58,42 @@ def test_job_resumes_beside_an_old_disk_without_stripes(fault):
     check_promise(status.counters["commits"], status.stall_reason)
 
 
+@parametrize_trigger("has_later_epoch", False, True, "only the step's epoch shows an old disk")
+def test_job_resumes_beside_an_old_disk_after_a_second_power_loss(has_later_epoch):
+    runner = ScenarioRunner(seed=0)
+    runner.run_script("""
+        job group_count=3 min_replicas=2 group_size=2
+        start A,0,1,2
+        save-steps A 0,1,2
+        kill 2
+        save-steps A 0,1 5
+    """)
+    old_disk = runner.job.disks[0][1].copy_disk()
+    runner.run_script("""
+        save-steps A 0,1
+        hold 1 1 Apply
+        wait-held 1
+        sleep 0.2
+        power-off A,0,1
+        release 1
+    """)
+    if has_later_epoch:  # The holds prevent a second copy of the update.
+        runner.run_script("""
+            hold 1 1 FetchUpdate
+            hold 2 2 FetchUpdate
+            start A,0,1,2
+            wait-held 1
+            sleep 0.2
+            power-off A,0,1,2
+            release 1,2
+        """)
+    runner.job.replace_disk(0, 1, old_disk)
+    runner.run_script("start A,0,1,2\nsleep 60")
+    status = runner.job.services[0].machine.get_status()
+    assert status.counters["commits"] or "lack parts of its update" in status.stall_reason
+    check_promise(status.counters["commits"], status.stall_reason)
+
+
 def test_stall_without_absent_groups_names_the_command_that_ends_it():
     runner = restart_with_replaced_rank_disk(fault="corrupt")
     saved = dict(runner.job.invariants.saved)
