@@ -53,16 +53,17 @@ def test_request_succeeds_after_a_signal_to_the_child(s3_server, number):
 
 
 def test_child_that_never_answers_is_replaced(s3_server, monkeypatch):
-    store = open_isolated_store(url := s3_server.create_bucket(), 60)
+    sender = bucket_process._RequestSender()
+    monkeypatch.setattr(bucket_process, "_get_request_sender", lambda _: sender)
+    store = bucket_process._BucketProxy(url := s3_server.create_bucket(), 60)
     store.write_object("key", b"data")
-    sender = bucket_process._get_request_sender(os.getpid())
     process = sender._child._process
     with monkeypatch.context() as patch:  # No SIGCONT ends this pause.
         patch.setattr(bucket_process._ChildProcess, "resume_process", lambda _: None)
         process.send_signal(signal.SIGSTOP)
         os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WNOWAIT)
         with pytest.raises(StoreError, match="no answer"):
-            open_isolated_store(url, 0.001).write_object("key", b"late")
+            bucket_process._BucketProxy(url, 0.001).write_object("key", b"late")
         try:
             wait_for_result(lambda: process.returncode)
         finally:
