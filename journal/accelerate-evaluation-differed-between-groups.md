@@ -1,4 +1,4 @@
-# An Accelerate evaluation inside a step drew its group's random numbers
+# An Accelerate evaluation inside a step drew its group's random numbers (open)
 
 **Found by.** A model tester, as the remainder of the same bug in [Lightning](lightning-validation-differed-between-groups.md).
 
@@ -6,9 +6,7 @@
 
 **Cause.** The generators had the seed of each group's own batch.
 
-**Fix.** An iteration over a prepared loader gets the evaluation's seed if it begins after the micro-batch's `optimizer.step()`, or after `model.eval()`. The generators return at its end, and at the latest before the next micro-batch.
-Seeding every iteration was rejected: one that supplies a teacher's batch would give all groups the same dropout masks. Only the outermost iteration restores them, since `zip` does not end two in reverse order.
+**Failed attempt.** An iteration over a prepared loader got the evaluation's seed if it began after the micro-batch's `optimizer.step()`, or after `model.eval()`. The model tester `tester-batch6` showed that this changed training: a step that fetches a shuffled batch for pseudo-labels in eval mode got one batch in all groups and micro-batches, without a warning. The attempt was undone.
+Seeding only after `optimizer.step()` is unsafe too, since a loader may then prefetch the next micro-batch's data. Seeding every iteration would also give all groups the same dropout masks. Nothing shows whether an iteration feeds training.
 
-**Cost.** The evaluation no longer advances the next micro-batch's generators, so the bits of such a job differ from those of 0.6.0.
-
-**Test.** `test_accelerate_evaluation_draws_equal_numbers_in_all_groups`.
+**Tests.** The expected failures of `test_accelerate_evaluation_draws_equal_numbers_in_all_groups`, and `test_auxiliary_loader_in_eval_mode_gives_each_micro_batch_another_sample`.

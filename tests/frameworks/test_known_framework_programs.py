@@ -5,7 +5,7 @@ import torch
 from frameworks.script_job import ScriptJob
 from frameworks.test_accelerate_scripts import Training
 from frameworks.test_trainer_scripts import Model, create_trainer
-from jobs.known_issues import check_promise, parametrize_trigger
+from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
 from torch.utils.data import DataLoader
 
 from epochfence import ConfigurationError
@@ -69,11 +69,39 @@ def draw_in_evaluation(script, position):
     return numbers.pop("evaluation"), [*numbers.values()]
 
 
-@pytest.mark.parametrize("position", ["after the step", "inside the step", "before the batch"])
+@pytest.mark.parametrize(
+    "position",
+    [
+        "after the step",
+        pytest.param("inside the step", marks=mark_known_issue("it has its batch's generators")),
+        pytest.param("before the batch", marks=mark_known_issue("it has its batch's generators")),
+    ],
+)
 def test_accelerate_evaluation_draws_equal_numbers_in_all_groups(tmp_path, position):
     first, second = ScriptJob(tmp_path, draw_in_evaluation, 2).run_groups(position=position)
-    assert first[0] == second[0]
     assert len({*first[1], *second[1]}) == 4
+    check_promise(first[0] == second[0], (first, second))
+
+
+def draw_auxiliary_batches(script):
+    training = Training(script, step_count=4, gradient_accumulation_steps=2)
+    accelerator, model, indexes = training.accelerator, training.model, []
+    unlabeled = accelerator.prepare(DataLoader(range(100_000), shuffle=True))
+    for _ in training.iter_epochs(1):
+        for batch in training.loader:
+            with accelerator.accumulate(model):
+                model.eval()
+                indexes.append(next(iter(unlabeled)).item())
+                model.train()
+                accelerator.backward(-model(batch).mean())
+                training.optimizers[0].step()
+                training.optimizers[0].zero_grad()
+    return indexes[-2:]
+
+
+def test_auxiliary_loader_in_eval_mode_gives_each_micro_batch_another_sample(tmp_path):
+    first, second = ScriptJob(tmp_path, draw_auxiliary_batches, 2).run_groups()
+    assert len({*first, *second}) == 4
 
 
 def train_loss_module(script, is_submodule):

@@ -85,12 +85,6 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         self._open_iterations: dict[object, list[bool] | None] = {}
         """For each unfinished iteration over a whole loader, the models' modes when it last yielded
         a batch in the loop, or None if gradients were disabled then."""
-        self._step_call_count = 0
-        """The calls of `optimizer.step()` since the latest training batch."""
-        self._was_training = False
-        """Whether a model was in training mode at the latest training batch."""
-        self._evaluation_seed: ExitStack | None = None
-        """It is open in an evaluation inside a step, and at most until the next training batch."""
         self._training_values = TrainingValues()
         super().__init__(*arguments, **keywords)
         self.state = JobAcceleratorState(
@@ -313,11 +307,9 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
             self.gradient_state._set_sync_gradients(driver.is_first_micro_batch)
             if (device := loader.whole.device) is not None:
                 batch = accelerate.utils.send_to_device(batch, device, self.non_blocking)
-            self._step_call_count, self._was_training = 0, any(self._list_modes())
             self._training_values.begin_batch(batch)
             with self._observe_gradients(driver):
                 yield batch
-            self._end_evaluation_seed()
             self._stop_main_writes()
 
     def _iter_loader(self, loader: PreparedLoader) -> Iterator[Any]:
@@ -333,7 +325,7 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
         elif driver:  # In training mode, the loader's batches may be a part of the step.
             context = driver.loop.extend_deadline()
         key, outer_key = object(), self._evaluation_key
-        with context, self._use_evaluation_seed():
+        with context:
             try:
                 for batch in loader.whole:
                     self._has_evaluated, self._evaluation_key = True, key
@@ -348,22 +340,6 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
                 if self._evaluation_key is key:
                     self._evaluation_key = outer_key if outer_key in self._open_iterations else None
         loader.record_evaluation()
-
-    def _use_evaluation_seed(self) -> AbstractContextManager[object]:
-        """An iteration that may supply a micro-batch's computation keeps that one's generators."""
-        driver, seed = self._driver, ExitStack()
-        has_stepped = self._step_call_count >= len(self._optimizers)
-        has_left_training = self._was_training and not any(self._list_modes())
-        is_evaluation = (has_stepped or has_left_training) and self._evaluation_seed is None
-        if driver and driver.is_computing and is_evaluation:
-            seed.enter_context(driver.loop.use_evaluation_seed())
-            seed.callback(setattr, self, "_evaluation_seed", None)
-            self._evaluation_seed = seed
-        return seed
-
-    def _end_evaluation_seed(self) -> None:
-        if self._evaluation_seed:
-            self._evaluation_seed.close()
 
     @contextmanager
     def _register_iteration(self, iteration: TrainingIteration) -> Iterator[None]:
@@ -412,8 +388,6 @@ class Accelerator(_BaseAccelerator):  # type: ignore[misc]
                 _refuse_call("optimizer.step(closure)", "compute the gradient before the call")
             driver = self._get_driver("optimizer.step()")
             self._update_sync_flag()
-            self._end_evaluation_seed()
-            self._step_call_count += 1
             driver.step_optimizer(prepared.optimizer)
             driver.complete_reported_epoch()
             if not driver.is_computing and (norm := driver.loop.gradient_norm) is not None:
