@@ -17,6 +17,9 @@
 Half of a change [has read wrong samples before](loader-revert-read-other-samples.md). So a loader's object is refused instead of restored if the repetition has also given it an unknown object, or has changed another of its comparable attributes in place.
 Assignments inside a model's call or a sample's load are ignored, since an Accelerate script may evaluate there, and a cache's key must not be restored without its table. File paths are ignored, since they may belong to one machine.
 
+`tester-batch6` found that the saved numbers replaced a process's own handle, the id of a progress bar's task, so that every restart crashed. If a module's integer, string or container differs from the job's, Lightning and the `Trainer` now call the hook once more with the same state, and keep a value that changes again.
+An Accelerate script's code cannot be called again, and a dataset's `level += 1` would look like a handle. Those values are restored, unless `derived_attributes` names them.
+
 `eval_on_start` must wait for the job, which begins after the first `on_epoch_begin`. The observed assignments of that hook are now undone during the evaluation. Moving the hook after the join would change the initial state of stored jobs, so it was not tried.
 
 **Cost.** The record is an optional key of the saved values. Each step encodes the recorded attributes again: 0.1 µs without any, 4 µs for one number, 175 to 210 µs for 64, 9 µs for an array of 256 KiB, and 300 to 354 µs for a list of 1,000 floats (`timeit`, three times 1,000 calls, on a loaded machine).

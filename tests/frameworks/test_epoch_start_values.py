@@ -63,11 +63,17 @@ def train_lightning(script):
     class AnnealedModule(Module):
         def on_train_epoch_start(self):
             self.saved_scale /= 2
-            self.scales = self.saved_scale.repeat(2)
+            self.scales, self.divisor = self.saved_scale.repeat(2), int(1 / self.saved_scale)
+            task_ids.append(100 * script.restart_count + len(task_ids))
+            self.task_id = task_ids[-1]
+
+        def on_train_batch_end(self, *_):
+            assert self.task_id == task_ids[-1]
 
         def training_step(self, *_):
-            return -self.weight * self.scales.sum()
+            return -self.weight * self.scales.sum() / self.divisor
 
+    task_ids = []
     (module := AnnealedModule()).register_buffer("saved_scale", torch.ones(()))
     fit_module(script, module, 4, max_epochs=3, enable_checkpointing=False)
     return module.weight.item()
@@ -185,6 +191,15 @@ def test_group_with_another_timestamp_proposes_no_further_change():
     expected = repr(values)
     start_values.discard_changed_values()
     assert repr(values) == expected
+
+
+def test_declared_attribute_keeps_the_result_of_the_repetition():
+    def assign(model, _, number):
+        model.descriptor = number
+
+    run_epoch_start(values := {}, assign, is_repeated=False)
+    model, _ = run_epoch_start(values, assign, is_repeated=True, derived_attributes=["model.desc*"])
+    assert model.descriptor == 2
 
 
 def test_assignment_of_a_load_is_not_restored():

@@ -8,7 +8,7 @@ larger one. They replace or refuse the other results of a repetition.
 import logging
 import os
 from collections import deque
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager
 from fnmatch import fnmatchcase
 from typing import Any
@@ -38,6 +38,7 @@ MAX_DIGEST_ITEM_COUNT, MAX_DIGEST_BYTES = 1024, 256 << 10
 RECORD_KEY = "epoch_start_values"
 _DIGEST_PREFIX = "#"
 _SCALAR_TYPES = frozenset({type(None), bool, int, float, str, np.int64, np.float32, np.float64})
+_HANDLE_TYPES = (int, str, list, tuple, dict)
 _TENSOR_DTYPES = (torch.float32, torch.float64, torch.int32, torch.int64, torch.bool)
 
 
@@ -92,7 +93,8 @@ class EpochStartValues:
         """`values` is saved with each step."""
         self._values = values
         self.derived_attributes: Collection[str] = ()
-        """The patterns of the paths for which a different result is not refused."""
+        """The patterns of the paths that keep the result of a repetition."""
+        self.refuses_differences = True
         self._loader: object = None
         self._modules = {
             strip_wrappers(name): module
@@ -143,26 +145,48 @@ class EpochStartValues:
             self._values[RECORD_KEY] = {"epoch": epoch, "results": results}
 
     @contextmanager
-    def restore_values(self, epoch: int) -> Iterator[None]:
-        """Wraps a repeated start of `epoch`."""
+    def restore_values(
+        self, epoch: int, repeat_start: Callable[[], None] | None = None
+    ) -> Iterator[None]:
+        """Wraps a repeated start of `epoch`. `repeat_start` runs it again with the same state."""
         saved = self._get_saved_results(epoch)
-        with self._collect_results():
+        with self._collect_results() as previous_values:
             contents = self._encode_loader_contents(saved)
             yield
+            handle_paths = self._find_handles(saved.keys() & previous_values, saved, repeat_start)
         for path, text in self._encode_loader_contents(saved).items():
             if contents.get(path) != text:  # Unless it is assigned, it has changed in place.
                 self._results.setdefault(path, "")
-        paths = self._find_differences(saved)
-        self._refuse_differences(epoch, paths, saved)
+        paths = [path for path in self._find_differences(saved) if path not in handle_paths]
+        if self.refuses_differences:
+            self._refuse_differences(epoch, paths, saved)
         for path in (each for each in paths if _is_restorable(saved[each])):
             logger.warning(
                 "the repeated start of epoch %d has assigned %s=%s; keeping the job's value %s "
-                "until the next assignment",
+                "until the next assignment; if it is valid only in one process, name it in "
+                "derived_attributes=",
                 *(epoch, path, self._results[path] or "an object", saved[path]),
             )
             name, _, key = path.rpartition(".")
             setattr(self._owners[name], key, parse_value(saved[path]))
             self._results[path] = saved[path]
+
+    def _find_handles(
+        self, paths: set[str], saved: Mapping[str, str], repeat_start: Callable[[], None] | None
+    ) -> set[str]:
+        """A module's value that changes in each call, such as a task's id, is the process's own."""
+        results = {}
+        for path in paths:
+            name, _, key = path.rpartition(".")
+            is_candidate = type(get_attribute(self._modules.get(name), key)) in _HANDLE_TYPES
+            if is_candidate and (text := self._encode_path(path)) != saved[path]:
+                results[path] = text
+        if results and repeat_start:
+            repeat_start()
+        return {path for path, text in results.items() if self._encode_path(path) != text}
+
+    def _is_declared(self, path: str) -> bool:
+        return any(fnmatchcase(path, pattern) for pattern in self.derived_attributes)
 
     def _encode_loader_contents(self, saved: Mapping[str, str]) -> dict[str, str]:
         """Cover all attributes of the loader's objects that have a `saved` result."""
@@ -174,7 +198,8 @@ class EpochStartValues:
         }
 
     def _find_differences(self, saved: Mapping[str, str]) -> list[str]:
-        return [path for path, text in self._results.items() if saved.get(path, text) != text]
+        paths = (path for path, text in self._results.items() if saved.get(path, text) != text)
+        return [path for path in paths if not self._is_declared(path)]
 
     def has_other_values(self, epoch: int) -> bool:
         """Return whether the job's start of `epoch` had other results than this process's."""
@@ -191,7 +216,7 @@ class EpochStartValues:
         lost_paths = [
             path
             for path in (*unknown_paths, *(p for p in paths if not _is_restorable(saved[p])))
-            if not any(fnmatchcase(path, pattern) for pattern in self.derived_attributes)
+            if not self._is_declared(path)
         ]
         if lost_paths:
             raise create_unsaved_change_error(
@@ -199,7 +224,7 @@ class EpochStartValues:
                 f"assigned other values than before to {describe_paths(paths)}, but the job cannot "
                 f"restore {describe_paths(lost_paths)}; derive them from the epoch's index or from "
                 "a saved value that only the epoch's end changes, and repeat the command; to "
-                f"continue this epoch with the new values, pass derived_attributes={lost_paths}"
+                f"continue this epoch with the new values, pass derived_attributes={paths}"
             )
 
     def discard_changed_values(self) -> None:

@@ -187,8 +187,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         loop.replica._state.buffers.record_assignments(self._previous_buffers)
         self._previous_buffers.clear()
         loop.epoch_start_values.copy_results(self._first_epoch_start)
-        if not self._guards_hooks:
-            loop.epoch_start_values.derived_attributes = ["*"]
+        loop.epoch_start_values.refuses_differences = self._guards_hooks
         source = getattr(train_dataloader, "base_dataloader", train_dataloader)
         if not isinstance(source, DataLoader):  # Its items are whole batches.
             source = DataLoader(source, batch_size=None)
@@ -346,14 +345,19 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         values = loop.values if epoch else self._first_epoch_values
         self._load_progress(loop)
         saved, step_index = self._copy_epoch_start_attributes(), epoch * self._epoch_step_count
-        self._load_epoch_start_attributes(copy_epoch_start_states(values, epoch, saved))
-        with loop.epoch_start_values.restore_values(epoch):
+        states = copy_epoch_start_states(values, epoch, saved)
+
+        def repeat_start() -> None:
+            self._load_progress(loop)
+            self._load_epoch_start_attributes(states)
             self._repeat_callbacks(loop, "on_epoch_begin", step_index)
+
+        with loop.epoch_start_values.restore_values(epoch, repeat_start):
+            repeat_start()
             results = self._copy_epoch_start_attributes()
-            if states := revert_repeated_changes(values, epoch, saved, results):
-                self._load_progress(loop)
-                self._load_epoch_start_attributes(states)
-                self._repeat_callbacks(loop, "on_epoch_begin", step_index)
+            if reverted := revert_repeated_changes(values, epoch, saved, results):
+                states = reverted
+                repeat_start()
 
     def _run_steps(self, loop: FrameworkLoop, model: Any) -> None:
         """Continue from the job's step, until its end or the next discontinuity."""
