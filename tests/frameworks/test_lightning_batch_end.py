@@ -1,6 +1,7 @@
 """Epoch totals of values that a Lightning hook logs after the optimizer's step."""
 
 import pytest
+import torch
 from frameworks.script_job import ScriptJob
 from frameworks.test_lightning_scripts import Module, fit_module
 
@@ -34,6 +35,23 @@ def test_undeclared_name_is_refused_and_both_alternatives_survive_a_kill(tmp_pat
     (directory := tmp_path / "corrected").mkdir()
     job = ScriptJob(directory, log_sample)
     assert job.run_groups(kill_steps=(4,), hook_name="training_step") == [[4.5, 4.5]]
+
+
+def return_lengths(script):
+    class PaddingModule(Module):
+        def training_step(self, batch, _):
+            length = 2 ** int(batch.item())
+            return {"loss": -self.weight, "values": torch.ones(length), "length": length}
+
+        def on_train_batch_end(self, outputs, *_):
+            assert len(outputs["values"]) == outputs["length"]
+
+    fit_module(script, module := PaddingModule(), max_steps=4, enable_checkpointing=False)
+    return module.weight.item()
+
+
+def test_repeated_hook_gets_no_averaged_integer_beside_the_tensors_of_a_dry_run(tmp_path):
+    assert ScriptJob(tmp_path, return_lengths, 2).run_groups(kill_steps=(2,)) == [4, 4]
 
 
 @pytest.mark.parametrize(

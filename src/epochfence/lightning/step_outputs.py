@@ -41,15 +41,18 @@ def collect_output_metrics(outputs: object) -> dict[str, Any]:
     return {**dict(zip_longest(_SLOT_METRICS, values)), _NAMES_METRIC: digest}
 
 
-def restore_outputs(outputs: Any, metrics: Mapping[str, float]) -> Any:
-    """Return the `outputs` of a dry run with the saved step's means, if it had the same names."""
+def restore_outputs(outputs: Any, metrics: Mapping[str, float], *, is_saved_batch: bool) -> Any:
+    """Return the `outputs` of a dry run with the saved step's means, if it had the same names.
+
+    An integer may describe the dry run's batch or tensors, so it needs `is_saved_batch`.
+    """
     numbers = _select_numbers(outputs)
     if not numbers or round(metrics.get(_NAMES_METRIC, -1)) != _compute_digest(numbers):
         return outputs
     for (name, value), metric in zip(numbers.items(), _SLOT_METRICS, strict=False):
         mean, is_tensor = metrics[metric], isinstance(value, Tensor)
         if not (value.is_floating_point() if is_tensor else isinstance(value, float | np.floating)):
-            if not np.isfinite(mean):
+            if not (is_saved_batch and np.isfinite(mean)):
                 continue
             mean = round(mean)
         numbers[name] = value.new_full(value.shape, mean) if is_tensor else type(value)(mean)
