@@ -214,7 +214,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A repeated start of an epoch trained with values of a later state](epoch-start-results-are-saved.md)
 - [Lightning refused the usual calls of a schedule-free optimizer](lightning-wrapper-bypassed-evaluation-mode.md)
 - [A loader's copies of a DataModule's state are tracked](lightning-loader-copies.md)
-- [An Accelerate evaluation inside a step drew its group's random numbers](accelerate-evaluation-differed-between-groups.md)
+- [An Accelerate evaluation inside a step drew its group's random numbers (open)](accelerate-evaluation-differed-between-groups.md)
 - [torchtitan's groups validated on different samples](torchtitan-validation-position.md)
 - [Framework bugs that stay open in 0.7.0](framework-bugs-that-stay-open.md)
 - [A repeated start hook lost a later change of its callback](repeated-start-hook-lost-later-change.md)
