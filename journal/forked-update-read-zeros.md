@@ -19,6 +19,6 @@ A callback with 5,000 tensors spends 0.5 ms on finding their mappings, and one w
 | 16 MiB | 22, 22, 19 | 32, 26, 24 | 26 and 27, 28 and 35, 27 and 31 |
 | 5,000 tensors | 56, 48, 36 | 55, 56, 53 | 47 and 48, 41 and 69, 57 and 43 |
 
-The step of 16 MiB was slower in all six comparisons, by more than the calls explain. No idle machine was available to repeat them.
+The step of 16 MiB was slower in all six comparisons, by more than the calls explain. Three more in one process, at a load average of about 50, gave 21 and 23, 23 and 22, and 28 and 27 ms. No idle machine was available.
 
 **Tests.** `test_process_that_the_update_forks_reads_the_gradients` and `test_native_child_of_the_update_reads_the_gradients` failed without their fixes.
