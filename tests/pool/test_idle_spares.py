@@ -9,8 +9,10 @@ from epochfence.pool.machine import COLD_START_SECONDS, VOTER_RESERVATION_SECOND
 from epochfence.pool.view import JobView
 from epochfence.protocol.pool import Cordon, MachineRecord
 from epochfence.protocol.service_messages import Recover
+from epochfence.quorum.epochs.removal import remove_member
 from epochfence.quorum.failover.forced_recovery import handle_recover
 from epochfence.quorum.pool_view import create_job_view
+from epochfence.quorum.replication.transfers import LEASE_SECONDS
 from epochfence.quorum.settings import QuorumSettings
 from epochfence.testing.simulator.pool.job import PoolJob
 from epochfence.testing.simulator.pool.runner import (
@@ -182,3 +184,15 @@ def test_spare_replaces_a_faulty_machine_of_a_job_at_its_minimum(fault, is_conne
     saved_step = job.invariants.saved_step
     run_for(job, STEP_SECONDS)
     check_promise(job.invariants.saved_step > saved_step + 3)
+
+
+def test_heal_stays_idle_between_two_transfers():
+    job, _ = start_job(3, 2, spare_count=0)
+    state = get_state(job)
+    group = state.groups[0]
+    remove_member(state, group, "has failed")
+    group.heal.idle_since = group.heal.progressed_at = state.now - LEASE_SECONDS
+    assert group.heal.transfer is None
+    assert create_job_view(state, None).groups[0].is_heal_idle
+    group.heal.progressed_at -= LEASE_SECONDS + 1  # It waits for a free source.
+    assert not create_job_view(state, None).groups[0].is_heal_idle

@@ -5,6 +5,7 @@ from epochfence.protocol.records import Address, Claim
 from epochfence.quorum.epochs.quorums import get_predecessors
 from epochfence.quorum.failures.links import HEAL_TIMEOUT_SECONDS, find_unreachable_groups
 from epochfence.quorum.replication.checkpoints import get_head_holders
+from epochfence.quorum.replication.transfers import LEASE_SECONDS
 from epochfence.quorum.state import Group, JobState
 from epochfence.quorum.state.group import Role
 from epochfence.quorum.status import find_stall
@@ -41,6 +42,13 @@ def _is_heal_advancing(state: JobState, group: Group) -> bool:
     return bool(is_receiving and is_recent and progress and progress.verified_bytes)
 
 
+def _is_heal_idle(state: JobState, group: Group) -> bool:
+    """The gap between a transfer that has timed out and the next one is no progress."""
+    is_retrying = state.now - group.heal.progressed_at < LEASE_SECONDS + HEAL_TIMEOUT_SECONDS
+    has_transfer = group.heal.transfer is not None or (is_retrying and not group.is_member)
+    return has_transfer and group.heal.idle_since is not None
+
+
 def _is_claim_disputed(state: JobState, claim: Claim) -> bool:
     """Empty disks refute a claim on step 0, or one whose acknowledgement another disk lacks."""
     if state.commit is None or claim.refuting_group is not None:
@@ -73,7 +81,7 @@ def create_job_view(state: JobState, standby_address: Address | None) -> JobView
             else None,
             group.session.heartbeat.busy_rank if group.role is Role.HUNG else None,
             group.id in unreachable and not _is_heal_advancing(state, group),
-            bool(holders) and group.heal.transfer is not None and group.heal.idle_since is not None,
+            bool(holders) and _is_heal_idle(state, group),
             tuple(
                 peer
                 for peer in sorted(unreachable.get(group.id, ()))
