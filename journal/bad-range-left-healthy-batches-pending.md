@@ -50,3 +50,17 @@ A batch that fails in the last steps stays pending too. A quarantine needs failu
 A pending batch is tried again by a continuation, and the warning now names it.
 
 **Tests.** `tests/scenarios/test_pending_batches.py`, with expected failures for crashing ranges and for long non-finite ones.
+
+## The search stalled programs of short loops
+
+The model tester `tester-batch5` measured that cost on real processes, with loops of 10 steps. The retry delay, which grows to 5 s, now stays at 0.1 s for the first 128 attempts of a search in order.
+The times under "Cost" above precede that change. Each figure here is the longest step of one run, on a loaded machine.
+
+| Non-finite batches | Before the search | With it | With the short delay |
+|---|---|---|---|
+| 40, one group | 3 s | 157 s | 35 s |
+| 300, three groups | 18 s | 157 s | 20 s |
+| 100, three groups with a fixed global batch | 13 s | Over 173 s | 64 s |
+
+The search still needs up to 32 computations, or about 100 with a fixed global batch, so it can miss P5. It stays, since a stall is better than a gap.
+`test_final_step_passes_a_non_finite_range_within_a_minute` has the fix and the expected failure.

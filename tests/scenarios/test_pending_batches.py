@@ -45,8 +45,8 @@ def test_crashes_before_each_acknowledgement_stay_within_the_launchers_limit(gro
     assert max(crash_counts.values()) < MAX_STALLED_FAILURES_OF_ALL
 
 
-def run_to_final_step(batches_per_step, fault, bad_count, step_count, offset=0):
-    """Return the healthy batches that are pending `step_count` steps after a range's first one."""
+def run_job(batches_per_step, fault, bad_count, step_count, offset=0):
+    """Run a job that ends `step_count` steps after a range's first one."""
     runner, first_index = ScenarioRunner(seed=0), 10 * (batches_per_step or 3) + offset
     runner.run_script(f"""
         job group_count=3 min_replicas=2 has_launchers=true compute_seconds=0.3 \
@@ -58,7 +58,13 @@ def run_to_final_step(batches_per_step, fault, bad_count, step_count, offset=0):
     while invariants.saved_step < 10 + step_count:
         assert runner.world.now < 600
         runner.run_script("restart-hung-groups 1")
-    used_batches = invariants.branch.used_batches
+    return runner
+
+
+def run_to_final_step(*arguments, **keywords):
+    """Return the healthy batches that are pending at the job's end."""
+    runner = run_job(*arguments, **keywords)
+    used_batches = runner.job.invariants.branch.used_batches
     return sorted(set(range(max(used_batches))) - used_batches - runner.job.bad_batches.keys())
 
 
@@ -68,6 +74,12 @@ def run_to_final_step(batches_per_step, fault, bad_count, step_count, offset=0):
 )
 def test_non_finite_range_leaves_no_healthy_batch_pending(batches_per_step, bad_count, step_count):
     assert run_to_final_step(batches_per_step, "non_finite", bad_count, step_count) == []
+
+
+@parametrize_trigger("batches_per_step", 0, 3, "a list's bad batch takes up to three attempts")
+def test_final_step_passes_a_non_finite_range_within_a_minute(batches_per_step):
+    runner = run_job(batches_per_step, "non_finite", 300, 1)
+    check_promise(runner.world.now < 60, runner.world.now)
 
 
 def test_batch_below_a_non_finite_range_stays_in_the_final_step():

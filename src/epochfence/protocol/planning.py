@@ -32,7 +32,7 @@ MAX_TRANSIENT_EXIT_COUNT = 3
 MIN_FINAL_DISTANCE_ROW_COUNT = 32
 """After more exits, only two attempts remain to pass a range before the launcher gives up."""
 MAX_SEARCHED_COUNT_PER_GROUP = 32
-"""Near the final step, a group tries so many batches in order. Each failure delays it up to 5 s."""
+"""Near the final step, a group tries so many batches in order."""
 DEFERRED_ROW_INDEX = 2
 """A crash in the speculative computation of row 1 would keep row 0 from being saved."""
 
@@ -204,6 +204,14 @@ def list_nearest_replacements(
     indexes = set(candidates).difference(batch.batch_index for batch in failures)
     higher = (index for index in indexes if index > highest_index)
     return sorted(higher, key=lambda index: (index >= end_index, abs(index - end_index)))
+
+
+def has_distant_replacements(schedule: Schedule, step: int) -> bool:
+    """Return whether the batches issued for `step` reach far beyond those of a search in order."""
+    position = find_batch_position(schedule, step)
+    end_index = position.batch_count + len(position.pending_batch_indexes)
+    distance = get_remaining_pool(schedule, step + 1)[1] - end_index
+    return distance > 2 * MAX_SEARCHED_COUNT_PER_GROUP * len(schedule.contributors)
 
 
 def _has_hung(suspects: Collection[FailedBatch], step: int) -> bool:

@@ -4,6 +4,7 @@ No attempt finishes while a member withholds a rejected gradient, and only a new
 it discard one. So a recovery that misses a revision saves nothing that contradicts it.
 """
 
+from epochfence.protocol.planning import MAX_SEARCHED_COUNT_PER_GROUP, has_distant_replacements
 from epochfence.protocol.records import ScheduleRevision
 from epochfence.protocol.schedule import list_contributors
 from epochfence.protocol.service_messages import GradientRejected
@@ -24,6 +25,17 @@ from epochfence.quorum.steps.quarantine import (
 )
 
 MAX_REJECTED_GRADIENTS = 3
+SEARCH_RETRY_SECONDS = 0.1
+MAX_SEARCH_FAILURE_COUNT = 4 * MAX_SEARCHED_COUNT_PER_GROUP
+"""With a fixed global batch, a search spends up to three attempts on each batch."""
+
+
+def _get_rejection_delay(state: JobState, step: int) -> float:
+    """A search in order needs many attempts to pass a bad range, so its delay does not grow."""
+    is_searching = state.attempt.failure_streak <= MAX_SEARCH_FAILURE_COUNT
+    if is_searching and not has_distant_replacements(state.schedule, step):
+        return SEARCH_RETRY_SECONDS
+    return get_retry_delay(state)
 
 
 def handle_rejected_gradient(state: JobState, group: Group, message: GradientRejected) -> None:
@@ -50,7 +62,7 @@ def handle_rejected_gradient(state: JobState, group: Group, message: GradientRej
         if state.attempt.failure_streak:
             text = f"step {step} has too few finite gradients; retrying with other batches"
             state.attempt.report_stall("non_finite_gradients", text)
-            state.change.delay_until(state.now + get_retry_delay(state))
+            state.change.delay_until(state.now + _get_rejection_delay(state, step))
         state.attempt.count_failure()
     if group.steps.rejected_gradient_count >= MAX_REJECTED_GRADIENTS:
         remove_member(state, group, f"had {MAX_REJECTED_GRADIENTS} non-finite gradients in a row")
