@@ -233,7 +233,9 @@ def start_checkpoint(state: JobState) -> bool:
         return True
     candidates = list_possible_writers(state)
     writers = [group for group in candidates if state.now >= group.disk.retry_at]
-    if not writers and any(group.departure.has_started for group in candidates):
+    # Disks that are short of space keep it for the fork's checkpoint.
+    precedes_rollback = state.is_rollback_pending and not state.checkpoints.shortage
+    if not writers and (precedes_rollback or any(g.departure.has_started for g in candidates)):
         writers = candidates  # Their memory is about to be lost, and a disk may work again.
     if not state.change.causes:
         writers = [state.groups[group] for group in state.epoch.holders]
