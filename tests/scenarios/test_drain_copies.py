@@ -1,6 +1,7 @@
 """A drain is confirmed only once the remaining disks have all copies of the job's data."""
 
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
 from scenarios.runner import ScenarioRunner
 
 from epochfence.quorum.replication import copies
@@ -81,6 +82,36 @@ def test_release_without_the_copies_leaves_them_pending(script):
     runner.run_script(f"drop 0 A StripeCopied\ndrain 4\nsave-steps A 0,1,2,3 20\n{script}")
     runner._wait_until(lambda: not list_results(runner))
     assert list_results(runner)[0] == (True, True)
+
+
+def lose_group_during_a_drain(is_forced=False):
+    """Group 1 is lost after group 3 has left the epoch, and before its stripes are replaced."""
+    runner = start_job(4, min_replicas=3)
+    runner.run_script(f"""
+        drain 3 {"--force" * is_forced}
+        wait A groups=0,1,2
+        power-off 1
+        sleep 60
+    """)
+    return runner
+
+
+@parametrize_trigger("is_forced", True, False, "a drain is not cancelled after its boundary")
+def test_draining_group_exits_or_rejoins_if_the_job_falls_below_its_minimum(is_forced):
+    runner = lose_group_during_a_drain(is_forced)
+    status = get_status(runner)
+    has_exited = runner.job.members[3][0].has_exited_cleanly
+    check_promise(has_exited or not status.stall_reason, status.stall_reason)
+
+
+@pytest.mark.parametrize("groups", [[0, 1, 2], [0, 2, 3]], ids=["lost_group", "drained_group"])
+def test_start_of_either_group_ends_the_stall_during_a_drain(groups):
+    runner = lose_group_during_a_drain()
+    runner.run_script("expect A 'stall_reason~waiting for groups 1, 3'")
+    if 3 in groups:
+        runner.run_script("drain 3 --force\nsleep 5")
+    runner.job.operator.restart_processes(groups)
+    runner.run_script(f"save-steps A {','.join(map(str, groups))}")
 
 
 def test_confirmation_before_the_copies_violates_an_invariant(monkeypatch):

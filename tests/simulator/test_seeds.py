@@ -7,7 +7,7 @@ from epochfence.testing.simulator.job import AUDITED_SEEDS, FIRST_STORE_SEED, MA
 QUICK_SEED_COUNT = 400
 BATCH_SIZE = 50
 STORE_BATCH_SIZE = 30
-REPEATED_FORCE_SEEDS = (295, 2481, 7_000_031)
+REPEATED_FORCE_SEEDS = (295, 2481, 7_000_031, 7_701_483)
 
 
 @pytest.mark.parametrize("first_seed", range(0, QUICK_SEED_COUNT, BATCH_SIZE))
@@ -44,7 +44,7 @@ def test_audited_step_after_a_takeover_is_saved_within_the_timeout():
     check_promise(failure is None, failure)
 
 
-@pytest.mark.parametrize("seed", [2806, 40_000_000_112])
+@pytest.mark.parametrize("seed", [2806, 40_000_000_112, 59_000_001_114])
 def test_seeds_that_failed_in_earlier_versions_keep_every_promise(seed):
     result = simulate_seed(seed)
     assert (result.failure, result.delayed_detection_count) == (None, 0)
