@@ -27,3 +27,14 @@ is a known issue of the README, and has an expected failure in `tests/scenarios/
 | 1300242 | A rank cannot pin a checkpoint. | A group reports step 1, a rollback returns it to step 0, and the job saves an identical step 1 without it. Its `Leave` precedes its next `Position`, so `_has_reported_head` trusts the report from before the rollback, and the group becomes a checkpoint writer. A real rank compares the checksum, writes nothing and sends `StorageFailed`. The seed passes if the simulated rank does the same. |
 | 1316314 | The next run waits for one group without end. | A run stops at step 4 while group 0 is unreachable with its acknowledgement of step 5. The restarted service adopts step 5 as claimed, and starts the next run, which raises `min_final_step` to 5. `has_step_left` then holds for group 0, so it gets no transfer that would end its iteration, while `may_step` keeps its ended run out of every epoch. A drain or a restart of that group ends the stall. |
 | 1319448, 1322633 | The only group fails every replay. | An epoch of one group saves a flipped bit, which on a real member takes [a stuck bit](single-group-saves-flipped-bit.md). A later checkpoint is complete, but only one service's log has the commit that names it. The other service takes over, and heals from the checkpoint before the corrupt step. The simulator reads both logs, so it does not exempt the job as unrecoverable. |
+
+## Four seeds before the release of 0.7.0
+
+All four also fail on 7acde37c. They pass on 0.6.0, whose simulator has other checks and mostly draws other faults for a seed. No check of the simulator was changed.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 7701436 | `groups [0, 1] have 0 of 1 copies of the update of step 3` | No loss; the check is wrong, and the seed still fails. Group 1 returns on an old disk of the same epoch, whose commit record names step 1 and checkpoint 0. `_require_copies` in `departure_checks.py` takes the oldest checkpoint that any holder's disk names, including that disk, which it also counts as lost. It thus requires updates that the service had correctly deleted. Group 0's record names step 30 and checkpoint 24, and that checkpoint and the updates 25 to 31 have the required copy on both ranks. With that one violation only logged, the seed passes all other checks and saves step 308. |
+| 7701483 | No step is saved for 60 s. | One of three groups is destroyed, and bad batches keep killing the others, which have no launchers. Each restart needs another force, which the simulated operator issues every 15 s. With a longer timeout the seed passes after seven forces. Listed, and added to `REPEATED_FORCE_SEEDS`. |
+| 59000001114 | The drained groups do not exit. | [A rollback began without a checkpoint](rollback-skipped-checkpoint-on-suspended-disks.md). Fixed. |
+| 8830002 | No step is saved for 60 s. | [A draining group waits in a stalled job](draining-group-waits-in-a-stalled-job.md). Listed. |
