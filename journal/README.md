@@ -390,6 +390,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A crash between two Replicas was not restarted](crash-between-replicas.md)
 - [A drain or a cordon was confirmed before its copies were restored](departure-confirmed-before-its-copies.md)
 - [A drain stalled the job without --force](drain-below-the-minimum.md)
+- [A draining group neither exits nor rejoins a job below its minimum (open)](draining-group-waits-in-a-stalled-job.md)
 - [A drained group that stayed hung never exited](drained-hung-group-never-exited.md)
 - [A drained group trained on in its next Replica](drained-group-opened-next-replica.md)
 - [A drained launcher of the whole job stopped its service under training groups](drained-launcher-stopped-service.md)
@@ -429,6 +430,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A resumed run ended below the last saved step](run-ends-below-saved-step.md)
 - [A run ended without its last checkpoint](run-ended-without-checkpoint.md)
 - [A second Replica with another update could not resume](second-stage-could-not-resume.md)
+- [A rollback on suspended disks began without a checkpoint of the last saved step](rollback-skipped-checkpoint-on-suspended-disks.md)
 - [A service restart undoes a confirmed drain](service-restart-undid-a-confirmed-drain.md)
 - [A standby reported a resumed job as stopped](standby-reported-a-stop.md)
 - [A staggered stop without a store lacked its checkpoint](staggered-stop-lacked-checkpoint.md)
