@@ -114,6 +114,31 @@ def test_signal_before_the_first_status_evicts_only_the_sibling(monkeypatch, is_
     assert (asyncio.run(group._find_eviction()) is None) == is_signalled
 
 
+@pytest.mark.parametrize(
+    ("program", "is_last_round"),
+    [
+        (ProgramState(is_signalled=True, is_released=True), False),
+        (ProgramState(is_signalled=True, is_drained=True, finished_step=10), True),
+        (ProgramState(is_released=True), True),
+    ],
+    ids=["signal-before-next-stage", "signal-in-last-stage", "drain"],
+)
+def test_signal_at_a_run_end_ends_the_group_only_if_its_program_has_finished(
+    monkeypatch, program, is_last_round
+):
+    settings = create_settings(group_size=2, restart_scope=RestartScope.GROUP)
+    watcher, assignment = create_watcher("finished"), Assignment(0, range(1), 0)
+    watcher.run.run_number, watcher.run.is_end_recorded = 0, True
+    group = GroupSupervisor(
+        settings, assignment, {}, watcher, "", has_leader=True, has_remote_ranks=True
+    )
+    monkeypatch.setattr(group, "_read_programs", lambda: [program])
+    group.replicas.has_finished = True
+    group.close()
+    asyncio.run(group._report_success())
+    assert watcher.is_job_finished and group.rendezvous._state.has_finished == is_last_round
+
+
 def create_selection(directory: Path, local_index=None):
     position, watcher = LauncherPosition(local_index=local_index), create_watcher("training")
     settings = create_settings(data_directory=directory, position=position)

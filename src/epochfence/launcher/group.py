@@ -345,6 +345,11 @@ class GroupSupervisor:
         has_failed = self._has_missed_end or self.has_failed_after_run
         return is_released and not (self.has_ended_loop or has_failed)
 
+    @property
+    def _were_programs_interrupted(self) -> bool:
+        """Whether each rank was released inside its loop, or when it opened a further Replica."""
+        return all(p.is_released and p.finished_step is None for p in self._read_programs())
+
     def _find_unreleased_rank(self) -> int | None:
         """Return a rank that hangs after its drained leader's exit, which no service detects."""
         for rank, process in self._processes.items():
@@ -516,7 +521,10 @@ class GroupSupervisor:
             await self._watcher.refresh_status()
         self._record_replica_state()
         is_signalled = any(each.is_signalled for each in self._read_programs())
-        is_replaceable = is_signalled and not self._watcher.is_job_finished
+        # The end of a run is also that of a stage, after which the program may have another.
+        is_replaceable = is_signalled and (
+            self._were_programs_interrupted or not self._watcher.is_job_finished
+        )
         if self.rendezvous and self.replicas.has_finished and not is_replaceable:
             self.rendezvous.announce_finish()
 
@@ -553,7 +561,7 @@ class GroupSupervisor:
         was_interrupted = (
             (has_stopped_sibling or self._has_signalled_sibling)
             and self.is_restartable
-            and all(p.is_released and p.finished_step is None for p in self._read_programs())
+            and self._were_programs_interrupted
         )
         if has_left or watcher.is_surplus(self.group):
             return None
