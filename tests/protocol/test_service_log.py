@@ -8,6 +8,7 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
 from msgspec.structs import replace
 
 from epochfence.errors import StorageError
@@ -179,6 +180,13 @@ def test_log_keeps_its_id_after_a_backup_and_a_rename(tmp_path):
     write_records(tmp_path / "original", [TermRecord(Term(1, 7), log_id=7)])
     shutil.copytree(tmp_path / "original", tmp_path / "copy")
     assert read_log_id((tmp_path / "original").rename(tmp_path / "renamed")) == 7
+
+
+@parametrize_trigger("copy_function", shutil.copy2, os.link, "a link changes the log's checksum")
+def test_log_keeps_its_id_after_a_backup(tmp_path, copy_function):
+    write_records(tmp_path / "original", [TermRecord(Term(1, 7), log_id=7)])
+    shutil.copytree(tmp_path / "original", tmp_path / "backup", copy_function=copy_function)
+    check_promise(read_log_id(tmp_path / "original") == 7)
 
 
 def test_log_that_is_moved_during_its_use_leaves_its_id_to_the_recreated_one(tmp_path):
