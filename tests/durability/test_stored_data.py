@@ -19,7 +19,7 @@ from epochfence.testing.checker import check_history
 
 GROUP_SIZE = 2
 EXPORTED_STEP, LAST_STEP, RESUMED_STEP = 5, 9, 14
-VERSIONS = ("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0")
+VERSIONS = ("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0")
 
 
 @pytest.fixture(params=VERSIONS)

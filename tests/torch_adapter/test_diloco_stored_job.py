@@ -1,4 +1,4 @@
-"""A killed DiLoCo job of 0.6.0 resumes. See `durability/stored_data/create_archive.sh`."""
+"""A killed DiLoCo job of each release resumes. See `durability/stored_data/create_archive.sh`."""
 
 import platform
 import shutil
@@ -16,9 +16,11 @@ from epochfence.torch import load_export
 
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="a replay needs the job's CPU kernels")
-def test_killed_job_replays_its_update_log_and_continues(tmp_path, workspace):
-    """Its updates unscale the outer gradient, and its state lacks the flag of a frozen bias."""
-    shutil.unpack_archive(Path(diloco_member.__file__).with_name("diloco-0.6.0.tar.xz"), tmp_path)
+@pytest.mark.parametrize("version", ["0.6.0", "0.7.0"])
+def test_killed_job_replays_its_update_log_and_continues(tmp_path, workspace, version):
+    """Updates of 0.6.0 unscale the outer gradient, and its state lacks a frozen bias's flag."""
+    archive_path = Path(diloco_member.__file__).with_name(f"diloco-{version}.tar.xz")
+    shutil.unpack_archive(archive_path, tmp_path)
     stored_count = len(read_events(tmp_path, "saved"))
     program = (sys.executable, diloco_member.__file__, RESUMED_STEP)
     options = ("--groups=3", "--data-dir=data", "--heartbeat-timeout=60")

@@ -17,7 +17,7 @@ EXPORTED_STEP, LAST_STEP, RESUMED_STEP = 5, 9, 14
 KERNEL_VARIABLES = {"ATEN_CPU_CAPABILITY": "default", "MKL_CBWR": "COMPATIBLE"}
 
 
-@pytest.fixture(params=["0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"])
+@pytest.fixture(params=["0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"])
 def directory(request, tmp_path):
     archive_path = Path(torch_member.__file__).with_name(f"torch-{request.param}.tar.xz")
     shutil.unpack_archive(archive_path, tmp_path)
