@@ -211,7 +211,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A loader kept its DataModule's initial state after a resume](lightning-loader-kept-initial-state.md)
 - [A repeated start hook saw the later state of its callback](repeated-start-hook-saw-later-state.md)
 - [Repeated hooks get entries, numbers and outputs of the saved step](repeated-hooks-get-saved-results.md)
-- [A repeated start of an epoch trained with values of a later state](epoch-start-results-are-saved.md)
+- [A repeated start of an epoch trained with values of a later state (open)](epoch-start-results-are-saved.md)
 - [Lightning refused the usual calls of a schedule-free optimizer](lightning-wrapper-bypassed-evaluation-mode.md)
 - [A loader's copies of a DataModule's state are tracked](lightning-loader-copies.md)
 - [An Accelerate evaluation inside a step drew its group's random numbers (open)](accelerate-evaluation-differed-between-groups.md)

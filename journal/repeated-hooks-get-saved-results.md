@@ -14,7 +14,7 @@
 | Save the numbers that the hook assigns to modules. | Also chosen, since no state is right both for a hook that reads a counter and for one that restores a later change. A step removes a number that other code has changed. |
 | Find those numbers by comparing the attributes. | Rejected. It misses `beta = count / 100` in epoch 0, which assigns the initial value. `nn.Module.__setattr__` is wrapped during the hook instead. |
 
-[A later change](epoch-start-results-are-saved.md) has extended this to other values and to the dataset. Strings were not saved, since a path may belong to one group.
+[A later change](epoch-start-results-are-saved.md) has removed the saved numbers again, since they broke correct programs. Strings were not saved, since a path may belong to one group.
 
 **Fix for `on_train_batch_end`.** The first 8 numbers of `outputs` are metrics of the step. A first draft kept them among the saved values, but those differ between groups, so the status would have warned in every step.
 `tester-batch6` found that an averaged length beside the dry run's tensors crashed every restart. An integer or a flag is now restored only if the dry run has the saved step's batch.

@@ -51,9 +51,8 @@ class EpochDriver:
         self.loop, self._epoch_step_count = loop, epoch_step_count
         self._optimizer_count, self.pending_steps = optimizer_count, PendingSteps()
         self._dry_run, self._pause = ExitStack(), ExitStack()
-        self._epoch_start = ExitStack()
-        """It is open from the yield of an epoch until the script asks for its first batch."""
         self._is_start_repeated = False
+        """Whether the script is at the start of an epoch of which a step is saved."""
         self.phase = BodyPhase.UNDONE
         self.is_first_micro_batch = self.is_last_micro_batch = True
         self._loss = 0.0
@@ -154,18 +153,6 @@ class EpochDriver:
             self.phase = BodyPhase.DRY_RUN
             self._dry_run.enter_context(self.loop.undo_changes())
 
-    def _begin_epoch_start(self) -> None:
-        self._abandon_epoch_start()
-        values, epoch = self.loop.epoch_start_values, self._epoch
-        self._is_start_repeated = self.loop.completed_index > epoch * self._epoch_step_count
-        track_values = values.restore_values if self._is_start_repeated else values.record_values
-        self._epoch_start.enter_context(track_values(epoch))
-
-    def _abandon_epoch_start(self) -> None:
-        """No batch follows, so the results of the epoch's start are not recorded or compared."""
-        self._is_start_repeated = False
-        self._epoch_start.__exit__(GeneratorExit, GeneratorExit(), None)
-
     def iter_epochs(self) -> Iterator[int]:
         self.loop.record_state()
         is_clean = False
@@ -180,7 +167,7 @@ class EpochDriver:
                 self._is_last_batch = self._has_reported_end = self.has_dry_run_values = False
                 self.loop.end_epoch()
                 self.loop.seed_epoch_start(epoch)
-                self._begin_epoch_start()
+                self._is_start_repeated = self.loop.completed_index > epoch * self._epoch_step_count
                 yield epoch
                 if not self._is_epoch_complete and self.loop.step is not None:
                     raise ConfigurationError(
@@ -194,7 +181,7 @@ class EpochDriver:
             self.loop.leave_job(error)
             raise
         finally:
-            self._abandon_epoch_start()
+            self._is_start_repeated = False
             self._dry_run.close()
             self._is_exit_undone = self._is_undone
             self._is_epoch_stale = self.has_dry_run_values = False
@@ -223,14 +210,11 @@ class EpochDriver:
                 return False
             # The code after the inner loop expects a step and its epilogue, also in a stale epoch.
             self._is_epoch_stale = self._get_next_epoch() != self._epoch
-            # A warm-up may have run the epoch's start with another state than the job had.
-            self._is_epoch_stale |= self.loop.epoch_start_values.has_other_values(self._epoch)
             self._enter_position()
         return self._is_epoch_stale or self._get_next_epoch() == self._epoch
 
     def iter_batches(self, dataset_epoch: int | None) -> Iterator[Any]:
         self._is_start_repeated = False
-        self._epoch_start.close()
         self.loop.begin_epoch(self._epoch if dataset_epoch is None else dataset_epoch)
         try:
             yield from self._iter_epoch_batches()

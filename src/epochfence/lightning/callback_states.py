@@ -107,8 +107,7 @@ class CallbackStates:
     def record_epoch_start(self, epoch: int) -> Iterator[None]:
         """Wraps `on_train_epoch_start`."""
         earlier_states, loop = self._copy_program_states(), self._loop
-        with loop.epoch_start_values.record_values(epoch):
-            yield
+        yield
         store_epoch_start_states(loop.values, epoch, earlier_states, self._copy_program_states())
 
     @contextmanager
@@ -117,20 +116,12 @@ class CallbackStates:
         saved_states, loop = self._get_saved_states(), self._loop
         earlier_states = copy_epoch_start_states(loop.values, epoch, saved_states)
         self._load_states(earlier_states)
-        restore_state = loop.create_state_restorer()
-
-        def repeat_start() -> None:
-            restore_state()
-            keys = self._copy_program_states().keys() & saved_states.keys()
-            self._load_states({key: saved_states[key] for key in keys} | earlier_states)
+        yield
+        results = self._copy_program_states()
+        if reverted := revert_repeated_changes(loop.values, epoch, saved_states, results):
+            earlier_states = {k: s for k, s in saved_states.items() if k in results} | reverted
+            self._load_states(earlier_states)
             repeat_hook()
-
-        with loop.epoch_start_values.restore_values(epoch, repeat_start):
-            yield
-            results = self._copy_program_states()
-            if reverted := revert_repeated_changes(loop.values, epoch, saved_states, results):
-                earlier_states = {k: s for k, s in saved_states.items() if k in results} | reverted
-                repeat_start()
         self._load_states({key: saved_states[key] for key in earlier_states})
 
     def load_states(self) -> None:

@@ -24,7 +24,6 @@ from epochfence.frameworks.epoch_start_states import (
     revert_repeated_changes,
     store_epoch_start_states,
 )
-from epochfence.frameworks.epoch_start_values import RECORD_KEY, EpochStartValues
 from epochfence.frameworks.loop import (
     FrameworkLoop,
     StepRestartError,
@@ -135,12 +134,8 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         self._previous_buffers = {buffer: buffer.detach() for buffer in self.model.buffers()}
         self._initial_generators = GeneratorSnapshot()
         self._first_epoch_values: dict[str, Any] = {}
-        self._first_epoch_start = EpochStartValues(self.model, self._first_epoch_values)
-        loader = self.callback_handler.train_dataloader
-        self._first_epoch_start.attach_loader(getattr(loader, "base_dataloader", loader))
         with (
             self._record_epoch_start(self._first_epoch_values, 0),
-            self._first_epoch_start.record_values(0),
             self._guard_hooks("on_epoch_begin"),
         ):
             return self.callback_handler.on_epoch_begin(*arguments, **keywords)
@@ -186,8 +181,6 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         )
         loop.replica._state.buffers.record_assignments(self._previous_buffers)
         self._previous_buffers.clear()
-        loop.epoch_start_values.copy_results(self._first_epoch_start)
-        loop.epoch_start_values.refuses_differences = self._guards_hooks
         source = getattr(train_dataloader, "base_dataloader", train_dataloader)
         if not isinstance(source, DataLoader):  # Its items are whole batches.
             source = DataLoader(source, batch_size=None)
@@ -345,19 +338,13 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
         values = loop.values if epoch else self._first_epoch_values
         self._load_progress(loop)
         saved, step_index = self._copy_epoch_start_attributes(), epoch * self._epoch_step_count
-        states = copy_epoch_start_states(values, epoch, saved)
-
-        def repeat_start() -> None:
+        self._load_epoch_start_attributes(copy_epoch_start_states(values, epoch, saved))
+        self._repeat_callbacks(loop, "on_epoch_begin", step_index)
+        results = self._copy_epoch_start_attributes()
+        if states := revert_repeated_changes(values, epoch, saved, results):
             self._load_progress(loop)
             self._load_epoch_start_attributes(states)
             self._repeat_callbacks(loop, "on_epoch_begin", step_index)
-
-        with loop.epoch_start_values.restore_values(epoch, repeat_start):
-            repeat_start()
-            results = self._copy_epoch_start_attributes()
-            if reverted := revert_repeated_changes(values, epoch, saved, results):
-                states = reverted
-                repeat_start()
 
     def _run_steps(self, loop: FrameworkLoop, model: Any) -> None:
         """Continue from the job's step, until its end or the next discontinuity."""
@@ -388,8 +375,7 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
                 self._run_epilogue(loop, model, has_gradients=has_computed)
             elif self.args.eval_on_start and not (loop.is_warmup or loop.is_repeated):
                 ignored_keys = self._report_keywords["ignore_keys_for_eval"]
-                with self._first_epoch_start.use_previous_values():  # It precedes that hook.
-                    self._evaluate(None, ignored_keys, skip_scheduler=True)
+                self._evaluate(None, ignored_keys, skip_scheduler=True)
             if self.control.should_training_stop or loop.step is None:
                 loop.stop_job()
                 return
@@ -409,15 +395,10 @@ class Trainer(_BaseTrainer):  # type: ignore[misc]
 
     def _compute_step(self, loop: FrameworkLoop, model: Any) -> None:
         epoch, offset = divmod(loop.completed_index, self._epoch_step_count)
-        if loop.completed_index == 0 and RECORD_KEY in self._first_epoch_values:
-            loop.values[RECORD_KEY] = copy.deepcopy(self._first_epoch_values[RECORD_KEY])
         if epoch and not offset and not loop.is_warmup:
             self._started_epoch = epoch
             loop.end_epoch()
-            with (
-                self._record_epoch_start(loop.values, epoch),
-                loop.epoch_start_values.record_values(epoch),
-            ):
+            with self._record_epoch_start(loop.values, epoch):
                 self._call_start_callbacks(loop, "on_epoch_begin", loop.completed_index)
             self._begin_dataset_epoch(loop, epoch)
         while True:
