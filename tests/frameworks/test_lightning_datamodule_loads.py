@@ -176,6 +176,50 @@ def test_resume_that_omits_a_derived_value_is_refused_or_correct(tmp_path, facto
     check_promise("dataset.offset" in str(result) or result == 8 + 4 * factor, result)
 
 
+def train_on_loader_copy(script, max_steps, updates_dataset):
+    """Plain Lightning loads the state before `train_dataloader()`, so both variants are correct."""
+
+    class OffsetData(lightning.LightningDataModule):
+        offset, dataset = 0, None
+
+        def train_dataloader(self):
+            self.dataset = LevelDataset({"level": 1}, self.offset)
+            return DataLoader(self.dataset, 4)
+
+        def state_dict(self):
+            return {"offset": self.offset}
+
+        def load_state_dict(self, state):
+            self.offset = state["offset"]
+            if updates_dataset and self.dataset:
+                self.dataset.offset = self.offset
+
+    class OffsetModule(Module):
+        def training_step(self, batch, _):
+            return -self.weight * batch[0]
+
+        def on_train_epoch_end(self):
+            data.dataset.offset = data.offset = data.offset + 10
+
+    module, data = OffsetModule(), OffsetData()
+    keywords = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False}
+    trainer = lightning.Trainer(strategy=EpochfenceStrategy(), max_steps=max_steps, **keywords)
+    try:
+        trainer.fit(module, datamodule=data)
+    except ConfigurationError as error:
+        return str(error)
+    return module.weight.item()
+
+
+@parametrize_trigger("updates_dataset", True, False, "the loader is built before the job's load")
+def test_resume_restores_a_value_that_the_dataset_has_copied(tmp_path, updates_dataset):
+    job = ScriptJob(tmp_path, train_on_loader_copy)
+    job.run_groups(max_steps=6, updates_dataset=updates_dataset)
+    (result,) = job.run_groups(max_steps=8, updates_dataset=updates_dataset)
+    check_promise("dataset.offset at 0" not in str(result), result)
+    assert result == 4 * (1 + 11)
+
+
 def create_copies():
     """Return the objects of a process that has saved a step with level 2."""
     dataset, values = LevelDataset({}, 1), {}

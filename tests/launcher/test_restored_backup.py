@@ -8,6 +8,7 @@ from contextlib import closing, suppress
 from types import SimpleNamespace
 
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
 from launcher.commands import create_program_command
 from msgspec.structs import replace
 
@@ -109,3 +110,20 @@ def test_short_run_of_a_restored_job_renames_a_later_export(
     with suppress(asyncio.CancelledError):
         asyncio.run(rename_abandoned_exports(watcher, tmp_path, lambda: trained_steps))
     assert export.exists() != is_renamed
+
+
+@parametrize_trigger("is_listed", True, False, "the job does not wait for the background listing")
+def test_run_that_ends_at_once_renames_a_later_export(tmp_path, monkeypatch, is_listed):
+    (export := tmp_path / "final-step-100").mkdir()
+    status = SimpleNamespace(job_id="job", parent_job_id=None, saved_step=50)
+    watcher = SimpleNamespace(status=status, requested_at=math.inf)
+
+    async def end_job(*_):
+        raise asyncio.CancelledError
+
+    info = SimpleNamespace(job_id="job", step=100)
+    monkeypatch.setattr(abandoned, "find_any_rank_info", lambda _: info)
+    monkeypatch.setattr(asyncio, "sleep" if is_listed else "to_thread", end_job)
+    with suppress(asyncio.CancelledError):
+        asyncio.run(rename_abandoned_exports(watcher, tmp_path, lambda: [50]))
+    check_promise(not export.exists())

@@ -73,7 +73,7 @@ class ReferenceTrainer(RecordingMixin, torchtitan.train.Trainer):
     def train(self):
         if self.parallel_dims.pp_enabled:
             self.discard_counts_of_shape_inference()
-        if self.job_config.validation.enable:
+        if self.job_config.validation.enable and SETTINGS["does_reference_rewind"]:
             self.rebuild_validation_loader()
         super().train()
 

@@ -37,6 +37,8 @@ class Case:
     group_count: int = 2
     """Of two groups, the killed one is restarted. Of three, the others take over its batches."""
     audit_interval: int = 0
+    does_reference_rewind: bool = True
+    """Otherwise, the reference validates as unmodified torchtitan does."""
 
 
 CASES = {

@@ -5,12 +5,15 @@ import signal
 import socket
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
+from jobs.known_issues import check_promise, mark_known_issue
 from jobs.support import wait_for_result
 
-from epochfence.objectstore import bucket_process
+from epochfence.objectstore import bucket_process, timeouts
 from epochfence.objectstore.bucket_process import open_isolated_store
+from epochfence.objectstore.chunks import REQUEST_TIMEOUT_SECONDS
 from epochfence.objectstore.client import StoreError, describe_error
 
 FORKING_PROGRAM = """
@@ -69,6 +72,17 @@ def test_child_that_never_answers_is_replaced(s3_server, monkeypatch):
         finally:
             process.kill()
     assert store.read_object("key") == b"data"
+
+
+@mark_known_issue("the child gets the longest timeout that a slow store could need")
+def test_hung_child_is_replaced_once_its_caller_has_timed_out(monkeypatch):
+    """The sender replaces its child after the `timeout_seconds` of `send_request`."""
+    durations = []
+    sender = SimpleNamespace(send_request=lambda _, seconds: durations.append(seconds))
+    monkeypatch.setattr(bucket_process, "_get_request_sender", lambda _: sender)
+    bucket_process._BucketProxy("s3://bucket/job", REQUEST_TIMEOUT_SECONDS).write_object("key", b"")
+    (hang_seconds,) = durations
+    check_promise(hang_seconds <= timeouts.ATTEMPT_COUNT * REQUEST_TIMEOUT_SECONDS, hang_seconds)
 
 
 def test_child_exits_with_its_parent_during_a_request(s3_server):
