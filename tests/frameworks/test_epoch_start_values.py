@@ -115,7 +115,7 @@ def test_resume_keeps_the_original_counter_and_the_flags_of_a_new_process(tmp_pa
 @pytest.mark.parametrize("function", [train_accelerate, train_lightning, train_transformers])
 def test_resume_inside_an_epoch_keeps_the_values_of_its_start(tmp_path, function):
     job = ScriptJob(tmp_path, function)
-    (result,) = job.run_groups(kill_steps=(6,))
+    (result,) = job.run_groups(kill_steps=(2, 6, 8))
     check_promise(result == job.run_plain(), result)
 
 
