@@ -310,3 +310,54 @@ The simulator's file was only read, and the old versions were not run.
 | `scenarios/test_full_disks_at_run_end.py`, formerly `test_known_disk_failures.py` | Stricter | The expected failure must now pass, with the same steps and condition. |
 | `scenarios/test_logged_conflict.py` | Stricter | It only adds tests. Its one force is the remedy under test. |
 | `scenarios/test_stage_faults.py` | Stricter | The old test keeps its 12 seeds, final steps, last fault step and timeouts. A new test injects faults until the last step. Four of its 13 seeds are strict expected failures, which still require two groups to finish at the final step. |
+
+## Verdicts on the changes after 7acde37c
+
+A model reviewer, who wrote none of the changes, read every modification and rename in `tests`, `scenarios` and `src/epochfence/testing` from 7acde37c to **433cfd03**,
+and the changes of the known issues, the README and the guarantees. No file in `scenarios` and no rule of the checker has changed. Of the new files, only `test_pending_batches.py` was read whole, and of the others their later edits.
+The versions of 7acde37c of twelve changed test files ran against the product of 13edac03, that of `test_equivalence.py` only with its two validating cases. "Old form" refers to that run, and any other verdict comes from reading.
+Nobody has reviewed the reviewer's edits, which change no product code.
+
+### A regression that the review found
+
+Seed 59000000088 fails; the reviewer ran the first 200 seeds of that range, and CI runs 40. An index write fails in an outage, the outage ends, and the job then needs a force. The service refuses it until the seed's timeout, with `may be sealed and is unreachable`, although its reads succeed.
+Only a write clears `IndexView.error`, and the stalled service makes none. Commit c45ed5bf has extended `find_force_obstacle` to a recovered service; with the previous condition, the seed passes. It also passes if the service restarts.
+It is now a known issue, with the expected failure `test_force_is_accepted_after_an_outage_of_the_store_has_ended`. It was not tried on real processes.
+
+### Weaker, and restored
+
+| File | What was lost | Now |
+|---|---|---|
+| `torchtitan_trainer/program.py`, `torchtitan_trainer/test_equivalence.py` | **The reference was fitted to the product.** The old form fails for the surviving group at step 5, with 7.483 instead of 7.630. The test is stricter for the restarted group, and its reference uses torchtitan's own builder. | An expected failure against unmodified torchtitan, which first requires an equal first validation. The known issues and the README list it. |
+| `frameworks/test_lightning_datamodule_loads.py` | An expected failure for a correct weight now requires a refusal. That is right for its program, which copies the value in its constructor. But the deleted known issue was about a copy in `train_dataloader()`. That program was run: plain Lightning resumes it exactly, and the job refuses it. | `test_resume_restores_a_value_that_the_dataset_has_copied` is an expected failure with that program and a control, and has a known issue. |
+| `launcher/test_restored_backup.py` | The old trigger, one status and no further evidence, became a case that must *not* rename. The fixed case is tested, but the remainder had no test, and its row omitted a job that ends between the listing and the next status. | The expected failure `test_run_that_ends_at_once_renames_a_later_export`, and a corrected row. |
+| `uploads/test_bucket_process.py` | It only adds a test, whose timeout of 1 ms hides that the real one gives 48 minutes. The known issue was deleted. | The row is back, with the expected failure `test_hung_child_is_replaced_once_its_caller_has_timed_out`. |
+| `frameworks/test_epoch_start_values.py`, which is new | 433cfd03 undid a fix, deleted the tests of its class, and made four cases expected failures. Three also lost two of their three kills. Without their triggers, all pass. | The three kills are back. The bugs are open and listed. |
+
+The change of torchtitan's validation is defensible: the groups no longer report different losses for one step, the journal rejects saving the position for a concrete reason, and the changelog names it.
+But it changes the reported loss of jobs without a fault, so it trades one difference for another, and is no complete fix.
+
+### Equal or stricter
+
+| Files | Verdict | Reason |
+|---|---|---|
+| `scenarios/test_stage_faults.py` | Equal | Seed 127 passes by changed timing, not by a fix, and must now pass. Seeds 0, 4 and 8 keep the expected failure. Of seeds 100 to 159, three show the issue, and none fails the other assertion. |
+| `uploads/partitioned_job.py` | Equal in safety, more lenient in time | The losing service gets a further wait to begin its recovery, for which no limit is promised. The observation for a fork only becomes longer. The old form passed six of six runs, so the wait hides no regression. |
+| The simulator's `store_checks.py` | Stricter | The new check follows all old ones, so their draws are unchanged. Its exemption reads the product's own `may_be_sealed`, but none of its 13 runs in 200 seeds used it. That case has an expected failure. |
+| The simulator's `job.py` and `member.py` | Equal | They add a fault, which is off by default. |
+| `torch_adapter/test_attribute_trials.py` | Stricter in results, **weaker in cost** | The old form fails only for four fixed expected failures, an exact metric instead of NaN, the preview's third computation, and a refusal instead of a dropped step. The manual states that cost, and the refusal is a known issue with an expected failure. |
+| `scenarios/test_known_recoveries.py`, `member/test_interface.py` | Equal together | `test_rank_gets_on_saved_once_per_step` counted the core's effects, which still repeat. The same scenario now requires an adjacent, equal repetition with no computation of that step, and a second test requires the Replica to omit it. No test joins both halves, or checks that the job's id stays equal. |
+| `frameworks/test_known_framework_programs.py` | Stricter | The old trigger of `gather_for_metrics` must be refused, and a computed value is the new one. The random numbers keep their expected failure, with a second trigger. |
+| `frameworks/test_lightning_repeated_hooks.py` | Stricter | The old form ran again after 433cfd03. Its `CountingCallback` with an integer still fails as expected, so the change to a float hides nothing. Its other two rewritten cases pass. |
+| `scenarios/test_pending_batches.py`, which is new | Strict for gaps | Its edit only splits a helper and adds a case. Most cases allow 600 s; one requires a minute, and the slower search is a known issue. |
+| `scenarios/test_last_upload.py`, `member/test_known_wrong_results.py`, `torch_adapter/test_parameter_changes.py` | Stricter | Expected failures must now pass, and their old forms do. The restart's limit fell from 59 s to 25 s. A replaced hook with a tensor as its mask is refused too, so the reviewer deleted the README's outdated sentence. |
+| `torchtitan_trainer/test_known_reports.py`, `unreported_step_program.py`, and `test_validation_samples.py`, formerly `test_known_validation.py` | Stricter | Expected failures must now pass, and the token count must be exact. |
+| `simulator/test_seeds.py` | Stricter | It adds three seeds. The new member of `REPEATED_FORCE_SEEDS` was in no tested range. |
+| `launcher/test_last_checkpoint_kills.py`, `scenarios/test_interrupted_stops.py`, `durability/test_stored_data.py`, `torch_adapter/test_stored_job.py`, `torch_adapter/test_diloco_stored_job.py` | Stricter | They add cases, and the old ones keep their values. |
+| In `frameworks`: `test_common_programs.py`, `test_lightning_batch_end.py`, `test_trainer_scripts.py`. In `launcher`: `test_foreign_faults.py`, `test_known_stage_failures.py`, `test_lost_siblings.py`, `test_member_signals.py`. In `scenarios`: `test_drain_copies.py`, `test_incomplete_updates.py`, `test_slow_callbacks.py`. In `torch_adapter`: `test_attribute_admissions.py`, `test_stream_finalizers.py`. In `uploads`: `test_index.py`, `test_rebuilding.py`. Also `pool/test_deadlines.py` and `protocol/test_service_log.py`. | Stricter | They only add tests. |
+| Later edits of the new `pool/test_idle_spares.py` and `scenarios/test_other_deployment.py` | Stricter | They add tests and an assertion, and retain fewer uploads. |
+| Commit 7a37c855, `launcher/test_member_signals.py` | Equal | All groups now raise in the same step, as the test intended. Its assertions are unchanged, and it ran as an expected failure. |
+| Commit abbefa40, `torch_adapter/test_models.py` | Stricter | It adds an expected failure that accepts only the TorchScript refusal, and that ran. |
+| `docs/guarantees.md` | Stricter | Its only changed sentence narrows an exception to computed values. |
+
+Every other deleted or narrowed row of the known issues has a passing test for its fixed part, and a row for its remainder.
