@@ -1,12 +1,14 @@
 """A stalled job uses its spares, and keeps the votes that it needs."""
 
+import dataclasses
+
 import pytest
-from jobs.known_issues import check_promise, parametrize_trigger
+from jobs.known_issues import check_promise, mark_known_issue, parametrize_trigger
 from msgspec.structs import replace
 from pool.test_assignments import ScriptedPool, create_record
 
 from epochfence.pool.machine import COLD_START_SECONDS, VOTER_RESERVATION_SECONDS
-from epochfence.pool.view import JobView
+from epochfence.pool.view import GroupView, JobView
 from epochfence.protocol.pool import Cordon, MachineRecord
 from epochfence.protocol.service_messages import Recover
 from epochfence.quorum.epochs.removal import remove_member
@@ -119,12 +121,25 @@ def test_position_of_a_voter_is_reserved_only_while_the_others_may_suffice(
     assert pool.get_positions()["spare"] == 2
 
 
+def test_position_of_a_voter_is_not_reserved_beside_running_members():
+    members = {group: GroupView(None, is_member=True) for group in (0, 3, 4)}
+    view = JobView(5, 4, "job", (0, 5), True, groups=members, member_count=3)
+    pool = ScriptedPool(dataclasses.replace(view, voter_groups=frozenset([2])))
+    voter = replace(create_record("voter", 2), position=None, cordon=Cordon("operator", "a fan"))
+    holders = (create_record(f"m{position}", position) for position in (0, 1, 3, 4))
+    for record in (*holders, voter, create_record("spare")):
+        pool.connect_machine(record)
+    pool.run_for(COLD_START_SECONDS + 5)
+    assert pool.get_positions()["spare"] == 2
+
+
 def replace_service_log(job):
     job.get_active_service().kill(is_silent=True)
     job.service_disks[0].clear()
     run_for(job, 3)
 
 
+@mark_known_issue("two empty disks could drop a step that an old disk seems to lack")
 def test_spares_replace_two_machines_that_are_lost_with_the_log():
     job, holders = start_job(5, 5, spare_count=2)
     replace_service_log(job)
@@ -133,10 +148,13 @@ def test_spares_replace_two_machines_that_are_lost_with_the_log():
     job.start_service(0)
     wait_until(job, lambda: get_state(job) and get_state(job).adopted, STEP_SECONDS, "claim")
     assert all(claim.is_log_missing for claim in get_state(job).adopted.claims)
-    wait_for_steps(job)
+    saved_step = job.invariants.saved_step
+    run_for(job, STEP_SECONDS)
+    check_promise(job.invariants.saved_step > saved_step + 3)
 
 
-def test_claim_without_the_log_is_disputed_if_a_disk_lacks_its_acknowledgement():
+def test_claim_without_the_log_is_disputed_even_if_all_disks_acknowledge_it():
+    """A disk may later return as an old copy, beside a service that has the proposing log."""
     job, holders = start_job(5, 5, spare_count=0)
     replace_service_log(job)
     job.power_off_machine(holders[4])
@@ -144,7 +162,7 @@ def test_claim_without_the_log_is_disputed_if_a_disk_lacks_its_acknowledgement()
     wait_until(job, lambda: get_state(job) and get_state(job).adopted, STEP_SECONDS, "claim")
     state = get_state(job)
     view = create_job_view(state, None)
-    assert view.lacks_disks and not view.has_disputed_step
+    assert view.lacks_disks and view.has_disputed_step
     report = state.recovery.reports[0]
     progress = replace(report.progress, acknowledgement=None)
     state.recovery.reports[0] = replace(report, progress=progress)

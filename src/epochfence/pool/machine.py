@@ -310,7 +310,7 @@ class PoolMachine:
 
     def _find_reserved_groups(self, view: JobView, now: float) -> frozenset[int]:
         """The recovery and its first epoch may need these voters, which a spare would displace."""
-        if now - self._votes_began_at > VOTER_RESERVATION_SECONDS:
+        if view.member_count or now - self._votes_began_at > VOTER_RESERVATION_SECONDS:
             return frozenset()
         return view.voter_groups & {group for groups in self._votes.values() for group in groups}
 

@@ -57,7 +57,7 @@ class JobView:
     is_resizing: bool = False
     """The current epoch has another size than the last one that has saved a step."""
     awaits_disks: bool = False
-    """The recovered job may need a vote, stripes or evidence that no connected group has."""
+    """The recovered job stalls for a vote or for stripes that no connected group has."""
     silent_members: frozenset[int] = frozenset()
     """These members have not reached a new term yet, and may train under the old one."""
     head_holders: frozenset[int] = frozenset()

@@ -1,7 +1,7 @@
 """Derives the pool's view of the job from the service's state."""
 
 from epochfence.pool.view import GroupView, JobView
-from epochfence.protocol.records import Address, Claim
+from epochfence.protocol.records import Address
 from epochfence.quorum.epochs.quorums import get_predecessors
 from epochfence.quorum.failures.links import HEAL_TIMEOUT_SECONDS, find_unreachable_groups
 from epochfence.quorum.replication.checkpoints import get_head_holders
@@ -49,22 +49,6 @@ def _is_heal_idle(state: JobState, group: Group) -> bool:
     return has_transfer and group.heal.idle_since is not None
 
 
-def _is_claim_disputed(state: JobState, claim: Claim) -> bool:
-    """Empty disks refute a claim on step 0, or one whose acknowledgement another disk lacks."""
-    if state.commit is None or claim.refuting_group is not None:
-        return True
-    if not claim.is_log_missing:
-        return False
-    # Such a claim gets no `refuting_group`, but a service with the proposing log could name one.
-    order, reports = (claim.epoch, state.saved_step + 1, claim.attempt), state.recovery.reports
-    return any(
-        0 < report.membership.first_epoch <= claim.epoch
-        and ((record := report.progress.acknowledgement) is None or record.order < order)
-        for report in map(reports.get, claim.groups)
-        if report
-    )
-
-
 def create_job_view(state: JobState, standby_address: Address | None) -> JobView:
     job = state.job or (state.epoch.job if state.epoch else None)
     epoch, unreachable = state.epoch, find_unreachable_groups(state)
@@ -104,7 +88,10 @@ def create_job_view(state: JobState, standby_address: Address | None) -> JobView
         job.job_id if job and has_steps else None,
         (job.generation if job else 0, state.epoch_number),
         state.is_recovered,
-        any(_is_claim_disputed(state, claim) for claim in claims),
+        any(
+            state.commit is None or claim.refuting_group is not None or claim.is_log_missing
+            for claim in claims
+        ),
         groups,
         frozenset(closed),
         _find_retention(state),
@@ -119,8 +106,7 @@ def create_job_view(state: JobState, standby_address: Address | None) -> JobView
         group_size=len(job.layouts) if job else 0,
         has_proposing_log=bool(epoch and epoch.job.log_id == state.history.term_record.log_id),
         is_resizing=bool(epoch and get_predecessors(epoch, state.history.logged_commit)),
-        awaits_disks=(stall is not None and stall[0] in ("unconfirmed_epoch", "missing_data"))
-        or any(claim.is_log_missing for claim in claims),
+        awaits_disks=stall is not None and stall[0] in ("unconfirmed_epoch", "missing_data"),
         silent_members=frozenset(
             g.id for g in state.get_members() if is_new_term and g.id not in groups
         ),
