@@ -148,6 +148,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A changed attribute, mode, counter or generator was lost in a fault](stale-module-attributes.md)
 - [A model that was saved before a `break` was one step old](break-saved-previous-model.md)
 - [A `break` in a trial saved a wrong step or dropped it](previews-before-trials.md)
+- [A `break` in a resume's warm-up ends the job one step early](break-in-resume-warmup.md)
 - [A trial undid a guarded assignment](trial-undid-guarded-assignment.md)
 - [A restart before a statistic's first read was refused](statistic-refused-before-its-first-read.md)
 - [A stop in the step after an attribute's first change blocked the resume](kill-after-first-attribute-change.md)

@@ -10,7 +10,11 @@
 
 - A *preview* precedes a predicted trial: a warm-up with the process's own attributes, whose changes are undone. A `break` submits its results, which are the step's. The comparison of metrics and their NaN are deleted.
 - Where no preview can be submitted, closing the Replica raises an error instead of logging a warning. A later loop computes the step, and withdraws the error. DiLoCo was never affected: its `break` precedes the submission, and undoes the outer step in any case.
-- Until the next computation, a `TorchFunctionMode` sees each eager operation on a parameter's memory, which counts as a read of the state. The first draft put it above every `DeviceContext`, and `with torch.device(...)` then popped it instead of its own.
+
+**A reverted part.** In 83a2f667, a `TorchFunctionMode` saw each eager operation on a parameter's memory until the next computation, which counted as a read of the state. Its first draft was above every `DeviceContext`, and `with torch.device(...)` then popped it instead of its own.
+A model tester found that Dynamo cannot trace `Tensor.unflatten` under the mode, so a `fullgraph=True` metric crashed at every restart. The mode also refused a `break` after a log of a weight norm, which it cannot tell from a copy.
+Dynamo traces each mode on the stack, and the package does not see the program enter compiled code, so the mode was deleted. The price is that a copy of `parameters()` before a `break` is again one step old, without a warning. The job's own steps are correct.
+`test_parameters_before_a_break_are_current_or_refused` is the expected failure, and `test_log_before_a_break_saves_its_step` has the tester's two programs.
 
 | Rejected option, by analysis only | Reason |
 |---|---|
@@ -33,7 +37,7 @@ A `break` on a time limit that falls into an unusable trial is refused too, alth
 **Corpus.** Its 94 plain programs ran on real jobs, once with an unguarded `break` at index 12, and once more with stops after steps 5 and 6. Every saved step was compared with a plain loop's.
 Of the 73 correct ones, 71 match. BigBird, quantization-aware training and the counter with a threshold behave [as before](corpus-of-module-attributes.md). The other 20 wrong ones save no wrong step.
 
-**Open.** The refused `break`s, and the code after an unpredicted trial's first submission, which sees the previous step.
+**Open.** That copy, the refused `break`s, and the code after an unpredicted trial's first submission, which sees the previous step.
 A second attempt gave every isolated read a trial. It refused the counter with a threshold, but also the correct program that logs periodically and saves before its `break`, so it was reverted.
 
 **Tests.** `test_break_saves_the_metric_of_its_step` and the tests after it in `tests/torch_adapter/test_attribute_trials.py`.

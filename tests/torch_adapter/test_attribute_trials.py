@@ -800,7 +800,6 @@ def read_new_attribute(model, step):
 UNUSABLE_TRIALS = {
     "is_warmup": {"begin_step": lambda _, step: step.is_warmup},
     "state_dict": {"end_step": lambda model, _: model.state_dict()},
-    "parameters": {"end_step": lambda model, _: [each.clone() for each in model.parameters()]},
     "new_attribute": {"begin_step": read_new_attribute},
 }
 
@@ -898,8 +897,6 @@ def read_saved_state(replica, model):
 STATE_READERS = {
     "use_saved_state": read_saved_state,
     "state_dict": lambda _, model: model[1].state_dict(),
-    "parameters": lambda _, model: [each.detach().clone() for each in model.parameters()],
-    "data": lambda _, model: torch.cat([model[0].bias.data, model[1].bias.data]),
     "deepcopy": lambda _, model: copy.deepcopy(model).state_dict(),
     "pickle": lambda _, model: pickle.loads(pickle.dumps(model)).state_dict(),
 }
@@ -934,6 +931,67 @@ def test_break_after_a_read_of_the_previous_state_is_refused(tmp_path, name):
     delete_refusal(tmp_path)
     actual = run_until_break(tmp_path, [7], copy_saved_model, derived_attributes=["model.total"])
     assert_plain_result(actual, Program, 7)
+
+
+PARAMETER_READERS = {
+    "parameters": lambda model: torch.cat([each.detach().flatten() for each in model.parameters()]),
+    "data": lambda model: torch.cat([model[0].bias.data, model[1].bias.data]),
+}
+
+
+@pytest.mark.parametrize("name", PARAMETER_READERS)
+@pytest.mark.parametrize("is_predicted", [False, True])
+@parametrize_trigger("derived", ["model.total"], [], "no hook observes a read of a parameter")
+def test_parameters_before_a_break_are_current_or_refused(tmp_path, name, is_predicted, derived):
+    copies = []
+
+    def copy_parameters(model):
+        copies.append(PARAMETER_READERS[name](model))
+
+    try:
+        if is_predicted:
+            break_in_trial(
+                tmp_path,
+                end_step=lambda model, _: copy_parameters(model),
+                derived_attributes=derived,
+            )
+        else:
+            run_until_break(
+                tmp_path, [7], lambda _, model: copy_parameters(model), derived_attributes=derived
+            )
+    except ConfigurationError as error:
+        assert not derived and "step 7 is not saved" in str(error)
+        return
+    (program := Program()).run_plain(7)
+    check_promise(copies[-1].equal(PARAMETER_READERS[name](program.model)))
+
+
+@pytest.mark.parametrize("name", ["weight_norm", "compiled_metric"])
+def test_log_before_a_break_saves_its_step(tmp_path, name):
+    torch.compiler.reset()
+    compute_metric = torch.compile(
+        lambda values: values.unflatten(0, (2, 2)).sum(), backend="eager", fullgraph=True
+    )
+
+    def log_value(model, _):
+        print(model[0].weight.norm() if name == "weight_norm" else compute_metric(torch.ones(4)))
+
+    saved_step, state = break_in_trial(tmp_path, end_step=log_value)
+    assert saved_step == 7
+    assert_plain_result(state, Program, 7)
+
+
+@parametrize_trigger("resumed_step", 5, 6, "the first warm-up of a resume has the index 7")
+def test_break_at_the_first_index_of_a_resume_saves_that_step(tmp_path, resumed_step):
+    Program().run_job(tmp_path, resumed_step)
+    with open_replica(tmp_path, program := Program()) as replica:
+        for step in replica.iter_steps(20):
+            program.run_step(step.index, replica.submit_gradients)
+            if step.index >= 7:
+                break
+        saved_step = replica.wait_for_saved_step()
+    assert saved_step in (6, 7)
+    check_promise(saved_step == 7)
 
 
 def test_break_after_a_use_of_metadata_saves_its_step(tmp_path):

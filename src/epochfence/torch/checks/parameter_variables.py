@@ -1,14 +1,12 @@
 """The gradient hooks and the attributes of a parameter, which no restart restores."""
 
-from contextlib import suppress
 from functools import partial
-from types import FunctionType
 from typing import Any
 
 import torch
 from torch import Tensor
 
-from epochfence.torch.checks.variables import EntryVariable, Variable, is_equal
+from epochfence.torch.checks.variables import EntryVariable, Variable
 
 _Hook = tuple[int, int, object]
 """The index of a hook's registry, its key there, and the hook."""
@@ -41,29 +39,7 @@ def _list_program_hooks(parameter: Tensor) -> list[_Hook]:
     ]
 
 
-def _list_bound_values(hook: Any) -> tuple[object, ...]:
-    """Return the arguments, the closure's values or the object that `hook` is bound to."""
-    if isinstance(hook, partial):
-        return *hook.args, *hook.keywords.values(), *_list_bound_values(hook.func)
-    if not isinstance(hook, FunctionType):
-        return (getattr(hook, "__self__", hook),)
-    values = [*(hook.__defaults__ or ()), *(hook.__kwdefaults__ or {}).values()]
-    for cell in hook.__closure__ or ():
-        with suppress(ValueError):  # The cell is empty.
-            values.append(cell.cell_contents)
-    return tuple(values)
-
-
-def _describe_hook(hook: object) -> tuple[object, ...]:
-    return _get_hook_name(hook), *_list_bound_values(hook)
-
-
-def _list_names(hooks: list[_Hook]) -> list[tuple[int, str]]:
-    return [(index, _get_hook_name(hook)) for index, _, hook in hooks]
-
-
 def list_hook_names(parameter: Tensor) -> list[str]:
-    """A digest has only these, since a correct hook's closure may differ between processes."""
     return [_get_hook_name(hook) for _, _, hook in _list_program_hooks(parameter)]
 
 
@@ -74,28 +50,23 @@ def list_public_attributes(parameter: Tensor) -> tuple[tuple[str, Any], ...]:
 
 
 class GradientHookVariable(Variable):
-    """Compares hooks by their code and their bound values, and not by their handles."""
+    """Compares hooks by their code, so a trial keeps the hook whose handle the program now has."""
 
     def __init__(self, parameter: Tensor) -> None:
         self._parameter = parameter
         super().__init__("", partial(_list_program_hooks, parameter), self._assign_hooks)
 
+    def _record_value(self) -> None:
+        super()._record_value()
+        self._hook_names = list_hook_names(self._parameter)
+
     def is_changed(self) -> bool:
-        actual = self._read()
-        return len(actual) != len(self._value) or not all(
-            first is second or is_equal(_describe_hook(first), _describe_hook(second))
-            for (*_, first), (*_, second) in zip(actual, self._value, strict=True)
-        )
+        return list_hook_names(self._parameter) != self._hook_names
 
     def _assign_hooks(self, hooks: list[_Hook]) -> None:
-        """Autograd references each registry, and calls its hooks in insertion order.
-
-        Hooks with the same code keep the current keys, whose handles the program now has.
-        """
-        registries, actual = _list_registries(self._parameter), self._read()
-        if _list_names(actual) == _list_names(hooks):
-            hooks = [(old[0], old[1], new[2]) for old, new in zip(actual, hooks, strict=True)]
-        for index, key, _ in actual:
+        """Autograd references each registry, and calls its hooks in insertion order."""
+        registries = _list_registries(self._parameter)
+        for index, key, _ in self._read():
             del registries[index][key]
         for index, key, hook in hooks:
             registries[index][key] = hook
