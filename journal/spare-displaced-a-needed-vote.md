@@ -10,4 +10,6 @@
 
 **Cost.** That group starts only once the job trains. The reservation ends after 300 s, in case another group never starts, so a slower start and heal can still lose the vote. If the others cannot reach the minimum, the spare displaces the voter as before.
 
-**Test.** In `tests/pool/test_idle_spares.py`, `test_spare_does_not_displace_a_vote_that_the_recovery_needs` and `test_position_of_a_voter_is_reserved_only_while_the_others_may_suffice`.
+**Regression.** The model tester `tester-batch8` hung another group's restart beside running members. The reservation kept the spare idle for 120 s, where 3.6 s had sufficed. It now applies only while no member runs: that script takes 3.0 s, and the first one 41 s.
+
+**Test.** `test_position_of_a_voter_is_not_reserved_beside_running_members`. In `tests/pool/test_idle_spares.py`, `test_spare_does_not_displace_a_vote_that_the_recovery_needs` and `test_position_of_a_voter_is_reserved_only_while_the_others_may_suffice`.
