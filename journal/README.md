@@ -124,6 +124,8 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A power loss after a takeover stalls a pool (open)](power-loss-after-a-takeover.md)
 - [An outage during a signalled service's last upload stalled its successor](outage-during-the-last-upload.md)
 - [A service that kept running ignored another service's uploads](running-service-beside-another-deployment.md)
+- [A force stayed refused after an outage of the store](force-refused-after-store-outage.md)
+- [A superseded service does not resume from its successor's seal](superseded-service-ignores-seal.md)
 - [Last attempts at five losses of the store and of new jobs](last-attempts-at-store-losses.md)
 - [Proposed replacements blocked a recovery](proposed-replacements-blocked-recovery.md)
 - [The pool displaced working machines, and ignored a vacancy's domain](pool-displaced-working-machines.md)

@@ -38,3 +38,6 @@ All four also fail on 7acde37c. They pass on 0.6.0, whose simulator has other ch
 | 7701483 | No step is saved for 60 s. | One of three groups is destroyed, and bad batches keep killing the others, which have no launchers. Each restart needs another force, which the simulated operator issues every 15 s. With a longer timeout the seed passes after seven forces. Listed, and added to `REPEATED_FORCE_SEEDS`. |
 | 59000001114 | The drained groups do not exit. | [A rollback began without a checkpoint](rollback-skipped-checkpoint-on-suspended-disks.md). Fixed. |
 | 8830002 | No step is saved for 60 s. | [A draining group waits in a stalled job](draining-group-waits-in-a-stalled-job.md). Listed. |
+
+A second developer judged seed 7701436 independently, by counting the copies on each disk at the violation, and agrees. Group 0 has checkpoint 24 and the updates 22 to 31 on both ranks, and the retained checkpoints 0 and 8 pass the check. Only group 1's old disk names checkpoint 0, and no recovery starts from it while group 0's record exists.
+The check fires once, 27 ms after that disk has replaced the current one, and before the service has admitted its process. The check is unchanged, since a narrower one would need its own review. `test_old_disk_of_the_same_epoch_is_no_violation` is the expected failure.

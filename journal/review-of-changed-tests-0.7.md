@@ -322,7 +322,7 @@ Nobody has reviewed the reviewer's edits, which change no product code.
 
 Seed 59000000088 fails; the reviewer ran the first 200 seeds of that range, and CI runs 40. An index write fails in an outage, the outage ends, and the job then needs a force. The service refuses it until the seed's timeout, with `may be sealed and is unreachable`, although its reads succeed.
 Only a write clears `IndexView.error`, and the stalled service makes none. Commit c45ed5bf has extended `find_force_obstacle` to a recovered service; with the previous condition, the seed passes. It also passes if the service restarts.
-It is now a known issue, with the expected failure `test_force_is_accepted_after_an_outage_of_the_store_has_ended`. It was not tried on real processes.
+The review added the expected failure `test_force_is_accepted_after_an_outage_of_the_store_has_ended`, and did not try it on real processes. It has [since been fixed](force-refused-after-store-outage.md).
 
 ### Weaker, and restored
 

@@ -1,6 +1,7 @@
 """A service keeps running while another one continues its job, and stops it in order."""
 
 import pytest
+from jobs.known_issues import check_promise, parametrize_trigger
 from scenarios.test_known_omissions import get_status
 from scenarios.test_known_recoveries import permit_next_run
 from scenarios.test_store_identity import set_options
@@ -116,3 +117,58 @@ def test_retention_deletes_the_upload_from_which_a_force_has_continued():
     runner.run_script("force A\nsleep 10\nforce A\nsleep 3\nsave-steps A 0,1,2\nsleep 20")
     (newest,) = store.index.uploads
     assert newest.step > upload.step and newest.epoch.job.generation == 1
+
+
+def stall_after_failed_seal():
+    """The store rejects the writes of a stop. The groups then return with too few disks."""
+    runner, store = start_job()
+    access_index = store.access_index
+
+    def fail_at_seal(service, request, on_result):
+        store.is_read_only |= bool(request.index and request.index.is_sealed)
+        access_index(service, request, on_result)
+
+    store.access_index = fail_at_seal
+    runner.run_script("drain 0 --force\ndrain 1 --force\ndrain 2 --force\nsleep 100")
+    store.access_index = access_index
+    erase_machines(runner, 1, 2)
+    permit_next_run(runner)
+    runner.run_script("start 0,1,2\nsleep 50\nexpect A 'stall_reason~recover --force'")
+    assert get_status(runner).upload.error
+    return runner, store
+
+
+def test_force_is_accepted_once_the_store_has_recovered_from_a_failed_seal():
+    runner, store = stall_after_failed_seal()
+    store.is_read_only = False
+    runner.run_script("force A\nsave-steps A 0,1,2")
+
+
+def test_force_starts_no_epoch_while_the_store_accepts_only_reads():
+    runner, store = stall_after_failed_seal()
+    epoch = runner.job.invariants.last_epoch
+    runner.run_script("force A\nsleep 30")
+    assert runner.job.invariants.last_epoch == epoch
+    store.is_read_only = False
+    runner.run_script("save-steps A 0,1,2")
+
+
+@parametrize_trigger("is_restarted", True, False, "no automatic takeover resumes from an upload")
+def test_superseded_service_resumes_from_the_seal_of_its_successor(is_restarted):
+    runner, store = start_job()
+    runner.run_script("sleep 5\nstart B\nsleep 5\npause A\nreach 0,1,2 B\npower-off 0")
+    runner.run_script("save-steps B 1,2 30")
+    runner.world.blocked.add(("operator", "service-0"))
+    runner.run_script("drain 1 --force\ndrain 2 --force\nsleep 10\nresume A\nsleep 3")
+    runner.world.blocked.clear()
+    sealed_step = store.index.uploads[-1].step
+    assert store.index.is_sealed and sealed_step == runner.job.invariants.saved_step
+    if is_restarted:
+        runner.run_script("kill A,B\nstart A,B")
+    return_to_first_service(runner)
+    has_resumed = runner.job.invariants.saved_step > sealed_step
+    if not has_resumed:
+        runner.run_script("expect A 'stall_reason~is a standby'\ntake-over A\nsleep 10")
+    runner.run_script("save-steps A 0,1,2")
+    assert runner.job.invariants.last_epoch.base_commit.value.step == sealed_step
+    check_promise(has_resumed)

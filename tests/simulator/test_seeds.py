@@ -44,6 +44,13 @@ def test_audited_step_after_a_takeover_is_saved_within_the_timeout():
     check_promise(failure is None, failure)
 
 
+@mark_known_issue("the check of copies starts at the checkpoint that an old disk names")
+def test_old_disk_of_the_same_epoch_is_no_violation():
+    failure = simulate_seed(7_701_436).failure
+    assert failure is None or failure.endswith("have 0 of 1 copies of the update of step 3")
+    check_promise(failure is None, failure)
+
+
 @pytest.mark.parametrize("seed", [2806, 40_000_000_112, 59_000_001_114])
 def test_seeds_that_failed_in_earlier_versions_keep_every_promise(seed):
     result = simulate_seed(seed)

@@ -109,6 +109,26 @@ def test_configured_mount_that_is_absent_is_no_empty_store(tmp_path, monkeypatch
     assert store_index.read_index(store) is None
 
 
+@pytest.mark.parametrize("root", ["mount", "link", "deleted"])
+def test_absent_mount_at_the_url_is_no_empty_store(tmp_path, monkeypatch, root):
+    (mount_point := tmp_path.resolve() / "mount").mkdir()
+    (tmp_path / "link").symlink_to(mount_point)
+    write_mount_tables(monkeypatch, tmp_path, ["/", mount_point, tmp_path / "deleted"], ["/"])
+    store = DirectoryStore(f"file://{tmp_path}/{root}")
+    for call in (store_index.read_index, lambda store: store.write_object("key", b"data")):
+        with pytest.raises(StoreError, match=f"not mounted; mount it, or create .*/{root}/local "):
+            call(store)
+    (tmp_path / root / "local").mkdir(parents=True)
+    assert store_index.read_index(store) is None
+    store.write_object("key", b"data")
+
+
+def test_empty_mount_at_the_url_is_a_new_store(tmp_path, monkeypatch):
+    (mount_point := tmp_path.resolve() / "mount").mkdir()
+    write_mount_tables(monkeypatch, tmp_path, ["/", mount_point], ["/", mount_point])
+    assert store_index.read_index(DirectoryStore(f"file://{mount_point}")) is None
+
+
 @pytest.mark.parametrize("case", ["mounted", "nested mount", "other mount", "no table"])
 def test_new_store_is_accepted_unless_its_mount_is_absent(tmp_path, monkeypatch, case):
     (parent := tmp_path.resolve() / "mount" / "jobs").mkdir(parents=True)

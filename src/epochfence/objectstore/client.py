@@ -118,6 +118,12 @@ def _create_directory(directory: Path) -> None:
         _sync_directory(directory.parent)
 
 
+def _has_entries(directory: Path) -> bool:
+    with suppress(OSError), os.scandir(directory) as entries:
+        return next(entries, None) is not None
+    return False
+
+
 class DirectoryStore:
     """A shared directory. The library's LocalStore is not used, since it syncs no write."""
 
@@ -131,11 +137,13 @@ class DirectoryStore:
                 f"its parent directory {self._root.parent} does not exist; mount its file system, "
                 "or create that directory"
             )
-        if not self._root.exists() and (mount_point := find_absent_mount(self._root.parent)):
-            raise NotADirectoryError(
-                f"/etc/fstab lists {mount_point}, which is not mounted; mount it, or create "
-                f"{self._root} to use the local disk"
-            )
+        if _has_entries(self._root) or not (mount_point := find_absent_mount(self._root)):
+            return
+        text = f"/etc/fstab lists {mount_point}, which is not mounted; mount it, or create"
+        if mount_point == self._root.resolve():
+            raise NotADirectoryError(f"{text} {self._root / 'local'} to use the local disk")
+        if not self._root.exists():
+            raise NotADirectoryError(f"{text} {self._root} to use the local disk")
 
     @contextmanager
     def _write_temporary_file(self, path: Path, data: bytes) -> Iterator[Path]:

@@ -89,6 +89,11 @@ def find_force_obstacle(state: JobState, job: JobRecord | None) -> str | None:
     view, settings = state.store.view, store_index.get_store_settings(state, job)
     if settings is None or settings.url != view.url or (view.is_known and not view.error):
         return None
+    # `view.error` outlasts a failed write, which a stalled job may never repeat. The last read has
+    # succeeded, and `require_index_write` delays the force until a write does too.
+    is_writing = view.request is not None and view.request.index is not None
+    if state.is_recovered and view.is_known and not is_writing:
+        return None
     has_witness = settings.uses_witness or (job is not None and job.witness is not None)
     # Another service may have sealed the index, also since this one has recovered.
     if not (has_witness or state.store.may_be_sealed):
