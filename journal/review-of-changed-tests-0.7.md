@@ -313,7 +313,7 @@ The simulator's file was only read, and the old versions were not run.
 
 ## Verdicts on the changes after 7acde37c
 
-A model reviewer, who wrote none of the changes, read every modification and rename in `tests`, `scenarios` and `src/epochfence/testing` from 7acde37c to **433cfd03**,
+A model reviewer, who wrote none of the changes, read every modification and rename in `tests`, `scenarios` and `src/epochfence/testing` from 7acde37c to **07cfda5c**,
 and the changes of the known issues, the README and the guarantees. No file in `scenarios` and no rule of the checker has changed. Of the new files, only `test_pending_batches.py` was read whole, and of the others their later edits.
 The versions of 7acde37c of twelve changed test files ran against the product of 13edac03, that of `test_equivalence.py` only with its two validating cases. "Old form" refers to that run, and any other verdict comes from reading.
 Nobody has reviewed the reviewer's edits, which change no product code.
@@ -321,7 +321,7 @@ Nobody has reviewed the reviewer's edits, which change no product code.
 ### A regression that the review found
 
 Seed 59000000088 fails; the reviewer ran the first 200 seeds of that range, and CI runs 40. An index write fails in an outage, the outage ends, and the job then needs a force. The service refuses it until the seed's timeout, with `may be sealed and is unreachable`, although its reads succeed.
-Only a write clears `IndexView.error`, and the stalled service makes none. Commit c45ed5bf has extended `find_force_obstacle` to a recovered service; with the previous condition, the seed passes. It also passes if the service restarts.
+Only a write clears `IndexView.error`, and the stalled service makes none. Commit c45ed5bf has extended `find_force_obstacle` to a recovered service; with the previous condition, the seed passes. It also passes if the service restarts. The next 800 seeds pass.
 The review added the expected failure `test_force_is_accepted_after_an_outage_of_the_store_has_ended`, and did not try it on real processes. It has [since been fixed](force-refused-after-store-outage.md).
 
 ### Weaker, and restored
@@ -350,7 +350,7 @@ But it changes the reported loss of jobs without a fault, so it trades one diffe
 | `frameworks/test_known_framework_programs.py` | Stricter | The old trigger of `gather_for_metrics` must be refused, and a computed value is the new one. The random numbers keep their expected failure, with a second trigger. |
 | `frameworks/test_lightning_repeated_hooks.py` | Stricter | The old form ran again after 433cfd03. Its `CountingCallback` with an integer still fails as expected, so the change to a float hides nothing. Its other two rewritten cases pass. |
 | `scenarios/test_pending_batches.py`, which is new | Strict for gaps | Its edit only splits a helper and adds a case. Most cases allow 600 s; one requires a minute, and the slower search is a known issue. |
-| `scenarios/test_last_upload.py`, `member/test_known_wrong_results.py`, `torch_adapter/test_parameter_changes.py` | Stricter | Expected failures must now pass, and their old forms do. The restart's limit fell from 59 s to 25 s. A replaced hook with a tensor as its mask is refused too, so the reviewer deleted the README's outdated sentence. |
+| `scenarios/test_last_upload.py`, `member/test_known_wrong_results.py`, `torch_adapter/test_parameter_changes.py` | Stricter | Expected failures must now pass, and their old forms do. The restart's limit fell from 59 s to 25 s. The fix for a replaced hook was later undone; see below. |
 | `torchtitan_trainer/test_known_reports.py`, `unreported_step_program.py`, and `test_validation_samples.py`, formerly `test_known_validation.py` | Stricter | Expected failures must now pass, and the token count must be exact. |
 | `simulator/test_seeds.py` | Stricter | It adds three seeds. The new member of `REPEATED_FORCE_SEEDS` was in no tested range. |
 | `launcher/test_last_checkpoint_kills.py`, `scenarios/test_interrupted_stops.py`, `durability/test_stored_data.py`, `torch_adapter/test_stored_job.py`, `torch_adapter/test_diloco_stored_job.py` | Stricter | They add cases, and the old ones keep their values. |
@@ -361,3 +361,13 @@ But it changes the reported loss of jobs without a fault, so it trades one diffe
 | `docs/guarantees.md` | Stricter | Its only changed sentence narrows an exception to computed values. |
 
 Every other deleted or narrowed row of the known issues has a passing test for its fixed part, and a row for its remainder.
+
+### Two fixes that were undone after 433cfd03
+
+These verdicts amend those above. No test below is weaker than at 7acde37c, and each reopened bug has a known issue. The wrong results are in the README too.
+
+| File | Verdict | Reason |
+|---|---|---|
+| `pool/test_idle_spares.py`, in 1bb9a4f3 | Open again | The replacement of two machines without the log is an expected failure, with the same faults and limit. Another test now requires the opposite, a disputed claim, since the relaxed rule could fork a saved step. |
+| `torch_adapter/test_parameter_changes.py`, in 02703f65 | Open again | The replaced hook has its expected failure of 7acde37c, and the passing cases remain. |
+| `torch_adapter/test_attribute_trials.py`, in 02703f65 | Open again | Three cases that required a refusal after a read of the parameters became four expected failures, which compare the exact values and have controls. The other changes add tests. |
