@@ -313,7 +313,7 @@ The simulator's file was only read, and the old versions were not run.
 
 ## Verdicts on the changes after 7acde37c
 
-A model reviewer, who wrote none of the changes, read every modification and rename in `tests`, `scenarios` and `src/epochfence/testing` from 7acde37c to **07cfda5c**,
+A model reviewer, who wrote none of the changes, read every modification and rename in `tests`, `scenarios` and `src/epochfence/testing` from 7acde37c to **2483c52c**,
 and the changes of the known issues, the README and the guarantees. No file in `scenarios` and no rule of the checker has changed. Of the new files, only `test_pending_batches.py` was read whole, and of the others their later edits.
 The versions of 7acde37c of twelve changed test files ran against the product of 13edac03, that of `test_equivalence.py` only with its two validating cases. "Old form" refers to that run, and any other verdict comes from reading.
 Nobody has reviewed the reviewer's edits, which change no product code.
@@ -362,7 +362,7 @@ But it changes the reported loss of jobs without a fault, so it trades one diffe
 
 Every other deleted or narrowed row of the known issues has a passing test for its fixed part, and a row for its remainder.
 
-### Two fixes that were undone after 433cfd03
+### Changes after 433cfd03
 
 These verdicts amend those above. No test below is weaker than at 7acde37c, and each reopened bug has a known issue. The wrong results are in the README too.
 
@@ -371,3 +371,5 @@ These verdicts amend those above. No test below is weaker than at 7acde37c, and 
 | `pool/test_idle_spares.py`, in 1bb9a4f3 | Open again | The replacement of two machines without the log is an expected failure, with the same faults and limit. Another test now requires the opposite, a disputed claim, since the relaxed rule could fork a saved step. |
 | `torch_adapter/test_parameter_changes.py`, in 02703f65 | Open again | The replaced hook has its expected failure of 7acde37c, and the passing cases remain. |
 | `torch_adapter/test_attribute_trials.py`, in 02703f65 | Open again | Three cases that required a refusal after a read of the parameters became four expected failures, which compare the exact values and have controls. The other changes add tests. |
+| `simulator/test_last_upload_seeds.py`, in 2483c52c | Stricter | The reviewer's expected failure must now pass, with the same seed, and did. The product's fix was not reviewed. |
+| `simulator/test_seeds.py`, `scenarios/test_other_deployment.py` and `uploads/test_rebuilding.py`, in 2483c52c | Stricter | They only add tests. Seed 7701436 is an expected failure of the simulator's own check, which is unchanged. |
