@@ -800,6 +800,7 @@ def read_new_attribute(model, step):
 UNUSABLE_TRIALS = {
     "is_warmup": {"begin_step": lambda _, step: step.is_warmup},
     "state_dict": {"end_step": lambda model, _: model.state_dict()},
+    "parameters": {"end_step": lambda model, _: [each.clone() for each in model.parameters()]},
     "new_attribute": {"begin_step": read_new_attribute},
 }
 
@@ -897,6 +898,8 @@ def read_saved_state(replica, model):
 STATE_READERS = {
     "use_saved_state": read_saved_state,
     "state_dict": lambda _, model: model[1].state_dict(),
+    "parameters": lambda _, model: [each.detach().clone() for each in model.parameters()],
+    "data": lambda _, model: torch.cat([model[0].bias.data, model[1].bias.data]),
     "deepcopy": lambda _, model: copy.deepcopy(model).state_dict(),
     "pickle": lambda _, model: pickle.loads(pickle.dumps(model)).state_dict(),
 }
@@ -941,7 +944,7 @@ PARAMETER_READERS = {
 
 @pytest.mark.parametrize("name", PARAMETER_READERS)
 @pytest.mark.parametrize("is_predicted", [False, True])
-@parametrize_trigger("derived", ["model.total"], [], "no hook observes a read of a parameter")
+@pytest.mark.parametrize("derived", [["model.total"], []])
 def test_parameters_before_a_break_are_current_or_refused(tmp_path, name, is_predicted, derived):
     copies = []
 
@@ -963,11 +966,12 @@ def test_parameters_before_a_break_are_current_or_refused(tmp_path, name, is_pre
         assert not derived and "step 7 is not saved" in str(error)
         return
     (program := Program()).run_plain(7)
-    check_promise(copies[-1].equal(PARAMETER_READERS[name](program.model)))
+    assert copies[-1].equal(PARAMETER_READERS[name](program.model))
 
 
 @pytest.mark.parametrize("name", ["weight_norm", "compiled_metric"])
-def test_log_before_a_break_saves_its_step(tmp_path, name):
+@parametrize_trigger("derived", ["model.total"], [], "a function mode observes the parameters")
+def test_log_before_a_break_saves_its_step(tmp_path, name, derived):
     torch.compiler.reset()
     compute_metric = torch.compile(
         lambda values: values.unflatten(0, (2, 2)).sum(), backend="eager", fullgraph=True
@@ -976,7 +980,10 @@ def test_log_before_a_break_saves_its_step(tmp_path, name):
     def log_value(model, _):
         print(model[0].weight.norm() if name == "weight_norm" else compute_metric(torch.ones(4)))
 
-    saved_step, state = break_in_trial(tmp_path, end_step=log_value)
+    try:
+        saved_step, state = break_in_trial(tmp_path, end_step=log_value, derived_attributes=derived)
+    except (ConfigurationError, torch._dynamo.exc.Unsupported) as error:
+        check_promise(False, error)
     assert saved_step == 7
     assert_plain_result(state, Program, 7)
 

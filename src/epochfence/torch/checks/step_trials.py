@@ -197,7 +197,7 @@ class StepTrials:
 
     def record_state_read(self) -> None:
         if self._state_reads:
-            self._state_reads.has_read = True
+            self._state_reads.record_read()
 
     def _end_state_reads(self) -> bool:
         """Return whether the program has read the state since the held submission."""
