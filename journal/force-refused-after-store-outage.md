@@ -15,3 +15,13 @@
 **Cost.** If the store still accepts only reads and the service is not writing, the force is accepted, and its epoch waits for the store. The status names the store's error.
 
 **Tests.** `test_force_is_accepted_after_an_outage_of_the_store_has_ended`, `test_force_is_accepted_once_the_store_has_recovered_from_a_failed_seal`, and `test_force_starts_no_epoch_while_the_store_accepts_only_reads`.
+
+## A force whose write finds no witness
+
+**Found by** a tester, in 3 of 3 runs on real processes, and also a regression of c45ed5bf. The index is deleted after the service's last read. The force exits with code 0, and its epoch then waits with `lacks the index that was the job's witness`, until a second force.
+
+**Cause.** `require_index_write` judges by the cached index, and `remove_seal` writes only to the witness.
+
+**Fix.** If the witness's store answers with no index or another one, the waiting force is treated as if it had followed that answer. If a rebuilt index has a later term's upload, the recovery is repeated. Otherwise the epoch starts without the write. An automatic resume from an upload is excluded.
+
+**Tests.** `test_force_continues_if_its_write_finds_that_the_witness_is_lost` and `test_force_keeps_a_later_upload_that_it_finds_in_a_rebuilt_index`. All three cases fail without the fix.

@@ -2,6 +2,7 @@
 
 import pytest
 from jobs.known_issues import check_promise, parametrize_trigger
+from msgspec.structs import replace
 from scenarios.test_known_omissions import get_status
 from scenarios.test_known_recoveries import permit_next_run
 from scenarios.test_store_identity import set_options
@@ -93,6 +94,27 @@ def test_force_on_an_outdated_index_starts_no_epoch(monkeypatch):
     runner, store, upload = abandon_successor()
     return_to_first_service(runner)
     assert not get_status(runner).upload.error
+    store.unreachable_hosts.clear()
+    runner.run_script("force A\nsleep 10")
+    runner.run_script("expect A 'stall_reason~has not stopped in order'")
+    runner.run_script("force A\nsleep 3\nsave-steps A 0,1,2")
+    assert runner.job.invariants.last_epoch.base_commit.value == upload.commit.value
+
+
+@pytest.mark.parametrize("is_rebuilt", [False, True])
+def test_force_continues_if_its_write_finds_that_the_witness_is_lost(monkeypatch, is_rebuilt):
+    monkeypatch.setattr(store_index, "REFRESH_SECONDS", 1000.0)
+    runner, store = start_job()
+    runner.run_script("lose-disk 1,2\npower-off 0\nstart 0,1,2\nsleep 45")
+    store.index = replace(store.index, index_id="rebuilt") if is_rebuilt else None
+    runner.run_script("force A\nsave-steps A 0,1,2")
+
+
+def test_force_keeps_a_later_upload_that_it_finds_in_a_rebuilt_index(monkeypatch):
+    monkeypatch.setattr(store_index, "REFRESH_SECONDS", 1000.0)
+    runner, store, upload = abandon_successor()
+    return_to_first_service(runner)
+    store.index = replace(store.index, index_id="rebuilt")
     store.unreachable_hosts.clear()
     runner.run_script("force A\nsleep 10")
     runner.run_script("expect A 'stall_reason~has not stopped in order'")

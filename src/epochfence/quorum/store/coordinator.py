@@ -46,6 +46,18 @@ def finish_recovery(state: JobState) -> None:
         state.store.set_may_be_sealed(index.is_sealed)
 
 
+def _cancel_write_to_lost_witness(state: JobState) -> None:
+    """Treat a waiting force like one that follows this read, since no write can remove a seal."""
+    store, epoch = state.store, state.epoch
+    is_forced = state.is_recovered and state.recovery.is_forced and not store.resumed_upload
+    if not (is_forced and store.may_be_sealed and epoch):
+        return
+    if store_index.is_witness_of(state, epoch.job):
+        return
+    if not resuming.require_recovery_for_later_upload(state):
+        store.set_may_be_sealed(False)
+
+
 def handle_index_result(state: JobState, result: IndexResult) -> None:
     if result.request is state.store.view.request:
         if not result.error and result.index != state.store.view.index:
@@ -53,6 +65,8 @@ def handle_index_result(state: JobState, result: IndexResult) -> None:
         witness = state.epoch.job.witness if state.epoch else None
         location = (result.request.url, result.index.index_id if result.index else None)
         state.store.record_index_result(result, state.now, is_witness=witness in (None, location))
+        if witness and witness[0] == result.request.url and not result.error:
+            _cancel_write_to_lost_witness(state)
         state.recovery.evidence.request_review()
         state.request_advance()
 
