@@ -697,6 +697,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [An epoch that the job never started froze its pool](unstarted-epoch-froze-the-pool.md)
 - [A spare displaced a vote that the recovery needed](spare-displaced-a-needed-vote.md)
 - [A disputed step kept spares idle](disputed-step-kept-spares-idle.md)
+- [Two spares and one old disk drop a saved step](spares-counted-as-lost-disks.md)
 - [The retries of a heal reset its deadline](heal-retry-reset-the-deadline.md)
 - [A connected but faulty machine keeps its position](connected-faulty-machine-keeps-its-position.md)
 - [One machine's failures ended the launchers of healthy machines](faulty-machine-ended-healthy-launchers.md)
