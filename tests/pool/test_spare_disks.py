@@ -1,6 +1,6 @@
 """A recovery must not drop a saved step because the pool has assigned spares with empty disks."""
 
-from jobs.known_issues import check_promise, parametrize_trigger
+import pytest
 from pool.test_idle_spares import run_for, wait_for_steps
 
 from epochfence.pool.machine import COLD_START_SECONDS
@@ -47,7 +47,7 @@ def boot_machines(job, service_index, machines):
         job.boot_machine(machine)
 
 
-@parametrize_trigger("spare_count", 1, 2, "the recovery counts each spare's disk as a lost one")
+@pytest.mark.parametrize("spare_count", [1, 2])
 def test_spares_and_one_old_disk_do_not_drop_a_saved_step(spare_count):
     job, service_index = start_job_with_takeover(spare_count)
     holders = {machine.record.position: machine for machine in job.machines}
@@ -76,4 +76,4 @@ def test_spares_and_one_old_disk_do_not_drop_a_saved_step(spare_count):
     # A recomputation has the same checksums here, so only the epochs show that it has occurred.
     later_epochs = [e for e in job.invariants.epochs.values() if e.number > epoch_number]
     kept_steps = [epoch.base_commit.value.step + bool(epoch.adopted) for epoch in later_epochs]
-    check_promise(min(kept_steps) >= saved_step, kept_steps)
+    assert min(kept_steps) >= saved_step

@@ -242,6 +242,8 @@ class ServiceMachine:
             machine.state.adopt_size(epoch.job)
         if known := election.known_epoch:
             machine.state.recovery.evidence.intern_epoch(known)
+        if self._pool.has_machines:
+            machine.state.mark_pool()
         if is_automatic:
             machine.state.recovery.mark_automatic()
         self._viable_at = self._now

@@ -103,22 +103,38 @@ def _has_refuting_copy(
 
 
 def is_update_refuted(
-    claim: Claim, step: int, epoch: EpochRecord, reports: Mapping[int, Report]
+    claim: Claim,
+    step: int,
+    epoch: EpochRecord,
+    reports: Mapping[int, Report],
+    *,
+    has_spares: bool = False,
 ) -> bool:
-    """Return whether too many disks are lost for that of the refuting group to be old as well."""
+    """Return whether too many disks are lost for that of the refuting group to be old as well.
+
+    With `has_spares`, an empty disk may replace an absent one that is intact.
+    """
     if claim.refuting_group is None and not _has_refuting_copy(claim, step, epoch.job, reports):
         return False
     lacking = set() if claim.refuting_group is None else {claim.refuting_group}
+    empty_groups = set()
     for group in reports.keys() & claim.groups:
         report = reports[group]
         acknowledgement = report.progress.acknowledgement
+        has_empty_rank = report.has_empty_rank and not report.was_member
         if (
             acknowledgement is None
             or acknowledgement.order < (claim.epoch, step, claim.attempt)
             or report.membership.first_epoch > claim.epoch
-            or (report.has_empty_rank and not report.was_member)
+            or has_empty_rank
             or (report.has_old_rank and acknowledgement.order[:2] == (claim.epoch, step))
         ):
             lacking.add(group)
+            if has_empty_rank or not 0 < report.membership.first_epoch <= claim.epoch:
+                empty_groups.add(group)
     holders = epoch.holders if claim.epoch == epoch.number else claim.groups
-    return len(lacking) >= STRIPE_COPY_COUNT or lacking.issuperset(holders)
+    lacking_count = len(lacking)
+    # Beside `min_replicas - 1` empty disks, no recovery is safe from an old one.
+    if has_spares and 1 < len(empty_groups) < epoch.job.min_replicas - 1:
+        lacking_count = len(lacking - empty_groups) + 1
+    return lacking_count >= STRIPE_COPY_COUNT or lacking.issuperset(holders)

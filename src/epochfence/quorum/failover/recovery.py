@@ -304,7 +304,8 @@ def _find_damaged_groups(state: JobState, holders: tuple[int, ...]) -> list[int]
 
 def _is_update_refuted(state: JobState, claim: Claim) -> bool:
     assert state.epoch is not None
-    return is_update_refuted(claim, state.saved_step + 1, state.epoch, state.recovery.reports)
+    step, reports = state.saved_step + 1, state.recovery.reports
+    return is_update_refuted(claim, step, state.epoch, reports, has_spares=state.has_pool)
 
 
 def review_claims(state: JobState) -> None:
@@ -516,6 +517,7 @@ def find_newer_history(state: JobState, report: Report) -> str | None:
 
 def record_pool_machine(state: JobState, report: MachineReport) -> None:
     """A machine without a position starts no group, but its job id shows that a job exists."""
+    state.mark_pool()
     job_id, recovery = report.record.job_id, state.recovery
     if job_id is None or (state.is_recovered and state.epoch):
         return

@@ -104,6 +104,8 @@ class JobState:
         self.operation: JobOperation | None = None
         self.spare_group_count = 0
         """The pool's spare machines can replace this many drained groups."""
+        self.has_pool = False
+        """A pool's machine has reported, so an empty disk may be that of a spare."""
         if self.epoch:
             self.adopt_size(self.epoch.job)
 
@@ -128,6 +130,9 @@ class JobState:
             yield
         finally:
             self.history, self.checkpoints = previous
+
+    def mark_pool(self) -> None:
+        self.has_pool = True
 
     def set_spare_group_count(self, count: int) -> None:
         self.spare_group_count = count
