@@ -1,6 +1,6 @@
 # Two spares and one old disk drop a saved step
 
-**Open.** Release 0.6.0 has it too.
+**Fixed, except for a race.** Release 0.6.0 has it too.
 
 **Found by.** A model, from a lead of the tester who [forked a step through a relaxed limit](disputed-step-kept-spares-idle.md).
 
@@ -23,7 +23,12 @@ The first variant keeps the step with one spare, and without the old disk (one r
 | The pool adds at most one empty disk in every stall. | The second spare stays idle, as in the control that keeps the step. But a job at its minimum no longer replaces two lost machines, even without a dispute, which breaks P5. The control of `test_spares_replace_two_machines_after_an_interrupted_step` fails. |
 | `is_update_refuted` counts at most one empty disk, unless `min_replicas` − 1 are empty. | The test below passes. But after an interrupted step and two erased disks the job waits for `recover --force`, which breaks P7. Without the change it resumes. |
 
-The second change could be restricted to pools, which [already stall](disputed-step-kept-spares-idle.md) in most such cases. That was not tried: a group's report does not say that it belongs to a pool, and the release was minutes from its freeze.
-The reports of a spare equal those of an erased disk, so any fix trades this loss for a stall.
+**Fix.** The second change applies once a pool's launcher has reported to the service. Pools [already stall](disputed-step-kept-spares-idle.md) in most such cases. It only keeps claims that were dropped before.
+Both variants then kept the step on real processes, in one run each.
 
-**Test.** `tests/pool/test_spare_disks.py` has the second variant as an expected failure, with one spare as its control.
+**Cost.** The reports of a spare equal those of an erased disk, so the fix trades this loss for a stall: after an interrupted step that only one nonempty disk lacks, a pool with several empty disks may wait for the absent machines or a force.
+
+**Open.** A group's report does not say that it belongs to a pool. After a power loss, the launchers report before they start their groups. But running groups could reach a restarted service first, which no run has shown.
+`export --data-dir` knows of no pool either.
+
+**Test.** `tests/pool/test_spare_disks.py` has the second variant, which failed before the fix, and one spare as its control.
