@@ -10,10 +10,10 @@ The tests use tables in a temporary directory; no real mount was tried.
 
 Without such an entry, the mount point is an empty directory like the parent of a new store, and the command is the same. Refusing every empty parent would refuse first starts that follow the docs of 0.6.0.
 
-A tester then named the mount point itself as the URL. That directory exists while it is unmounted, so the job started anew in 3 of 3 runs. A root that is itself an absent mount point is now refused if it is empty or absent.
-Any entry in it overrides the check, so a job that has already uploaded to the local disk continues. The message proposes a subdirectory `local` as that entry.
+A tester then named the mount point itself as the URL. That directory exists while it is unmounted, so the job started anew in 3 of 3 runs. A root that is itself an absent mount point is now refused.
+At first any entry in it overrode the check, and `tester-final` started a new job beside a marker file `NOT_MOUNTED`. Only `index` and `local` now do, so a job that has already uploaded to the local disk continues. The message proposes `local`.
 
-**Tests.** `test_configured_mount_that_is_absent_is_no_empty_store`, `test_absent_mount_at_the_url_is_no_empty_store`, and `test_empty_mount_at_the_url_is_a_new_store`.
+**Tests.** `test_configured_mount_that_is_absent_is_no_empty_store`, `test_absent_mount_at_the_url_is_no_empty_store`, `test_marker_file_does_not_hide_an_absent_mount_at_the_url`, and `test_empty_mount_at_the_url_is_a_new_store`.
 
 ## Conditional writes that race
 

@@ -12,4 +12,7 @@
 
 **Regression.** The model tester `tester-batch8` hung another group's restart beside running members. The reservation kept the spare idle for 120 s, where 3.6 s had sufficed. It now applies only while no member runs: that script takes 3.0 s, and the first one 41 s.
 
+**Open.** The model tester `tester-final` found that a spare still displaces a needed vote while the service and one member keep running, as in 0.6.0. No reservation helped there even before it was narrowed, and no other fix was tried.
+The expected failure is `test_spare_does_not_displace_a_vote_beside_a_running_member`.
+
 **Test.** `test_position_of_a_voter_is_not_reserved_beside_running_members`. In `tests/pool/test_idle_spares.py`, `test_spare_does_not_displace_a_vote_that_the_recovery_needs` and `test_position_of_a_voter_is_reserved_only_while_the_others_may_suffice`.

@@ -133,6 +133,23 @@ def test_position_of_a_voter_is_not_reserved_beside_running_members():
     assert pool.get_positions()["spare"] == 2
 
 
+@parametrize_trigger("is_cordoned", False, True, "no vote is reserved beside a running member")
+def test_spare_does_not_displace_a_vote_beside_a_running_member(is_cordoned):
+    job, holders = start_job(3, 2, spare_count=2)
+    spares = [machine for machine in job.machines if machine not in holders]
+    for machine in (*holders[1:], *spares):
+        job.power_off_machine(machine)
+    run_for(job, 5)
+    if is_cordoned:
+        cordon = Cordon("operator", "a fan")
+        holders[2].record = replace(holders[2].record, position=None, cordon=cordon)
+    for machine in (holders[2], *spares):
+        job.boot_machine(machine)
+    saved_step = job.invariants.saved_step
+    run_for(job, STEP_SECONDS)
+    check_promise(job.invariants.saved_step > saved_step + 3)
+
+
 def replace_service_log(job):
     job.get_active_service().kill(is_silent=True)
     job.service_disks[0].clear()

@@ -123,6 +123,16 @@ def test_absent_mount_at_the_url_is_no_empty_store(tmp_path, monkeypatch, root):
     store.write_object("key", b"data")
 
 
+def test_marker_file_does_not_hide_an_absent_mount_at_the_url(tmp_path, monkeypatch):
+    (mount_point := tmp_path.resolve() / "mount").mkdir()
+    (mount_point / "NOT_MOUNTED").touch()
+    write_mount_tables(monkeypatch, tmp_path, ["/", mount_point], ["/"])
+    with pytest.raises(StoreError, match="which is not mounted"):
+        store_index.read_index(DirectoryStore(f"file://{mount_point}"))
+    (mount_point / "index").mkdir()
+    assert store_index.read_index(DirectoryStore(f"file://{mount_point}")) is None
+
+
 def test_empty_mount_at_the_url_is_a_new_store(tmp_path, monkeypatch):
     (mount_point := tmp_path.resolve() / "mount").mkdir()
     write_mount_tables(monkeypatch, tmp_path, ["/", mount_point], ["/", mount_point])

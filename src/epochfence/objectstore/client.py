@@ -118,12 +118,6 @@ def _create_directory(directory: Path) -> None:
         _sync_directory(directory.parent)
 
 
-def _has_entries(directory: Path) -> bool:
-    with suppress(OSError), os.scandir(directory) as entries:
-        return next(entries, None) is not None
-    return False
-
-
 class DirectoryStore:
     """A shared directory. The library's LocalStore is not used, since it syncs no write."""
 
@@ -137,7 +131,8 @@ class DirectoryStore:
                 f"its parent directory {self._root.parent} does not exist; mount its file system, "
                 "or create that directory"
             )
-        if _has_entries(self._root) or not (mount_point := find_absent_mount(self._root)):
+        is_in_use = any(os.path.exists(self._root / name) for name in ("index", "local"))
+        if is_in_use or not (mount_point := find_absent_mount(self._root)):
             return
         text = f"/etc/fstab lists {mount_point}, which is not mounted; mount it, or create"
         if mount_point == self._root.resolve():
