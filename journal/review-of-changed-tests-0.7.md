@@ -373,3 +373,47 @@ These verdicts amend those above. No test below is weaker than at 7acde37c, and 
 | `torch_adapter/test_attribute_trials.py`, in 02703f65 | Open again | Three cases that required a refusal after a read of the parameters became four expected failures, which compare the exact values and have controls. The other changes add tests. |
 | `simulator/test_last_upload_seeds.py`, in 2483c52c | Stricter | The reviewer's expected failure must now pass, with the same seed, and did. The product's fix was not reviewed. |
 | `simulator/test_seeds.py`, `scenarios/test_other_deployment.py` and `uploads/test_rebuilding.py`, in 2483c52c | Stricter | They only add tests. Seed 7701436 is an expected failure of the simulator's own check, which is unchanged. |
+
+## Verdicts on the changes after 2483c52c
+
+A model reviewer, who wrote none of the changes, read every modification in `tests`, `scenarios` and `src/epochfence/testing` from 2483c52c to **11487b24**.
+No file was deleted or renamed, and no scenario, simulator excuse or rule of the checker has changed. No check had to be restored.
+The reviewer ran `test_spare_disks.py`, the new test of `test_idle_spares.py`, and the two tests of `test_attribute_trials.py` whose markers changed, once: 15 passed, with 3 expected failures.
+
+| File | Verdict | Reason |
+|---|---|---|
+| `tests/torch_adapter/test_attribute_trials.py` | Stricter in results, **weaker in accepted programs** | Four expected failures for an old copy must now pass, and three refusals are back. In exchange, the two passing cases of `test_log_before_a_break_saves_its_step` became strict expected failures. They keep their programs and assertions, and have controls and a known issue. Release 0.6.0 ran both programs, so this is an open regression. |
+| `tests/pool/test_idle_spares.py` | Stricter | It only adds a test, whose trigger is a strict expected failure with a known issue. |
+| `tests/scenarios/test_other_deployment.py` | Stricter | It only adds two tests. Their forces are the behaviour under test. |
+| `tests/uploads/test_rebuilding.py` | Stricter | It only adds a test. |
+| `tests/pool/test_spare_disks.py`, which is new | Stricter | Its expected failure must now pass, with the same seed, faults and condition. |
+
+### The previous reviewer's edits
+
+| File | Commit | Verdict | Reason |
+|---|---|---|---|
+| `tests/frameworks/test_lightning_datamodule_loads.py` | 7d3b5c56 | Stricter | It adds an expected failure with a control. A wrong weight still fails the test. |
+| `tests/launcher/test_restored_backup.py` | 7d3b5c56 | Stricter | It adds an expected failure with a control. |
+| `tests/torchtitan_trainer/program.py`, `tests/torchtitan_trainer/test_equivalence.py` | 7d3b5c56 | Equal | The default of `does_reference_rewind` keeps the behaviour of all existing cases. |
+| `tests/torchtitan_trainer/test_validation_samples.py` | 7d3b5c56 | Stricter | It adds an expected failure against unmodified torchtitan. |
+| `tests/uploads/test_bucket_process.py` | 7d3b5c56 | Stricter | It adds an expected failure. |
+| `tests/frameworks/test_epoch_start_values.py` | a4758e8a | Stricter | The kill at step 6 remains, and those at steps 2 and 8 are back. |
+| `tests/simulator/test_last_upload_seeds.py` | a4758e8a | Stricter | It adds a seed, which must pass since 2483c52c. |
+
+All 44 files that were modified or deleted from 7acde37c to 11487b24 have a verdict in this section or the previous one.
+The previous one names these only by file name, so here are their paths:
+
+- `src/epochfence/testing/simulator/job.py`, `src/epochfence/testing/simulator/member.py` and `src/epochfence/testing/simulator/store_checks.py`
+- `tests/frameworks/test_common_programs.py`, `tests/frameworks/test_lightning_batch_end.py` and `tests/frameworks/test_trainer_scripts.py`
+- `tests/launcher/test_known_stage_failures.py` and `tests/launcher/test_lost_siblings.py`
+- `tests/scenarios/test_drain_copies.py`, `tests/scenarios/test_incomplete_updates.py` and `tests/scenarios/test_slow_callbacks.py`
+- `tests/torch_adapter/test_stream_finalizers.py`
+- `tests/torchtitan_trainer/test_known_validation.py` and `tests/torchtitan_trainer/unreported_step_program.py`
+
+### The product's change in e1872b5f
+
+By the code, [counting a pool's empty disks as one](spares-counted-as-lost-disks.md) drops no claim that the old code kept. `empty_groups` is a subset of `lacking`, so the count can only fall, and the other conditions are unchanged.
+A kept claim can stall the job, but the reviewer found no path on which it loses a step. The old rule still applies whenever `has_pool` is false, and the reviewer showed no loss in either of these cases:
+
+- `JobState.inherit_from` does not copy `has_pool`. Each new term of the same process clears it until the next `MachineReport`, even if launchers have reported before.
+- After the takeover in `test_spare_disks.py`, a trace showed the service reviewing claims with all five reports, 0.5 s before `has_pool` was set. So running groups can report before any launcher does.
