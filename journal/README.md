@@ -156,6 +156,7 @@ figures may be outdated; the [manual](../README.md#documentation) describes the 
 - [A stop in the step after an attribute's first change blocked the resume](kill-after-first-attribute-change.md)
 - [A step hook's probe copied an unrelated global](probe-copied-unrelated-global.md)
 - [A coincidence counted as an outdated copy of a DataModule's state](coincidence-counted-as-copy.md)
+- [A transient fault refuses a group for good (open)](transient-fault-refuses-a-group.md)
 - [Assignments in start hooks were refused](start-hook-assignments-were-refused.md)
 - [Fixed shards that draw noise were refused](noisy-shards-were-refused.md)
 - [The observing property crashed programs](observing-property-crashed-programs.md)

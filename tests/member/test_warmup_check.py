@@ -5,6 +5,7 @@ import threading
 import time
 from contextlib import suppress
 from functools import cached_property, partial
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -198,6 +199,39 @@ def test_changed_program_is_admitted_without_a_comparison(start_job):
     job = start_job(ScaledTrainer)
     job.wait_for_more_steps()
     assert len(rejoin_group(job, 2, factor=2.0)) == 3  # An uncompared one, and two repetitions.
+
+
+class FaultyTrainer(ScaledTrainer):
+    """Group 2 computes wrong gradients while the file `fault_path` exists."""
+
+    fault_path = ""
+
+    def compute_gradients(self, step):
+        self.factor = 2.0 if self.group == 2 and Path(self.fault_path).exists() else 1.0
+        return super().compute_gradients(step)
+
+
+@parametrize_trigger("keeps_verdict", False, True, "the stored verdict outlasts the fault")
+def test_group_rejoins_after_a_transient_fault_of_its_warmups(start_job, tmp_path, keeps_verdict):
+    job = start_job(FaultyTrainer, fault_path=str(fault_path := tmp_path / "fault"))
+    job.wait_for_more_steps(8)
+    job.remove_group(2)
+    (member,) = job.get_members(2)
+    fault_path.touch()
+    assert "ProgramRefusedError" in job.run_until_error(member)
+    fault_path.unlink()
+    (verdict_path,) = member.data_directory.rglob("warmup-check.json")
+    if not keeps_verdict:
+        verdict_path.unlink()
+    start_time = time.time()
+    job.start(member)
+    member.is_exit_expected = True
+
+    def list_contributions():
+        return job.get_events("compute", start_time, group=2, is_warmup=False)
+
+    wait_for_result(lambda: list_contributions() or member.process.poll() is not None)
+    check_promise(list_contributions())
 
 
 def test_warmup_check_setting_disables_the_check(start_job):
