@@ -24,11 +24,11 @@ The first variant keeps the step with one spare, and without the old disk (one r
 | `is_update_refuted` counts at most one empty disk, unless `min_replicas` − 1 are empty. | The test below passes. But after an interrupted step and two erased disks the job waits for `recover --force`, which breaks P7. Without the change it resumes. |
 
 **Fix.** The second change applies once a pool's launcher has reported to the service. Pools [already stall](disputed-step-kept-spares-idle.md) in most such cases. It only keeps claims that were dropped before.
-Both variants then kept the step on real processes, in one run each.
+Both variants then kept the step on real processes, in one run each. A model reviewer found that a new term of the same process forgot the pool, which is fixed too.
 
 **Cost.** The reports of a spare equal those of an erased disk, so the fix trades this loss for a stall: after an interrupted step that only one nonempty disk lacks, a pool with several empty disks may wait for the absent machines or a force.
 
-**Open.** A group's report does not say that it belongs to a pool. After a power loss, the launchers report before they start their groups. But running groups could reach a restarted service first, which no run has shown.
+**Open.** A group's report does not say that it belongs to a pool. After a power loss, the launchers report before they start their groups. But running groups can reach a new service first, as in a simulated takeover. No run has lost a step that way.
 `export --data-dir` knows of no pool either.
 
 **Test.** `tests/pool/test_spare_disks.py` has the second variant, which failed before the fix, and one spare as its control.

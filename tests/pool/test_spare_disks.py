@@ -1,7 +1,7 @@
 """A recovery must not drop a saved step because the pool has assigned spares with empty disks."""
 
 import pytest
-from pool.test_idle_spares import run_for, wait_for_steps
+from pool.test_idle_spares import run_for, start_job, wait_for_steps
 
 from epochfence.pool.machine import COLD_START_SECONDS
 from epochfence.quorum.settings import QuorumSettings
@@ -77,3 +77,11 @@ def test_spares_and_one_old_disk_do_not_drop_a_saved_step(spare_count):
     later_epochs = [e for e in job.invariants.epochs.values() if e.number > epoch_number]
     kept_steps = [epoch.base_commit.value.step + bool(epoch.adopted) for epoch in later_epochs]
     assert min(kept_steps) >= saved_step
+
+
+def test_service_still_knows_of_its_pool_after_it_raises_its_term():
+    job, _ = start_job(3, 2, spare_count=0)
+    machine = job.get_active_service().machine._role
+    term = machine.state.term
+    machine._raise_term(term)
+    assert machine.state.term > term and machine.state.has_pool

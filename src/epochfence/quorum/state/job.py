@@ -185,7 +185,7 @@ class JobState:
 
     def inherit_from(self, previous: "JobState") -> None:
         """Continue an earlier term of this process."""
-        self.counters = previous.counters
+        self.counters, self.has_pool = previous.counters, previous.has_pool
         self.recovery.inherit_from(previous.recovery)
         if not previous.is_recovered:
             self.recovery.set_announced_run(previous.recovery.announced_run)
