@@ -3,6 +3,63 @@
 Rows are those of BUGS.md. "Fixed" includes a refusal that comes before the damage. Each bug's own entry has its cause, its test and its failed attempts.
 All testers and reviewers are models. A *tested* fix had a new tester for about 30 minutes, on a saturated machine.
 
+## After session 4
+
+This section replaces the later ones where they differ. **The version is 0.7.0,** with three stored jobs, and the costs are in the changelog. No stored format changed in this session.
+The round has not reached its goal: losses and wrong results with a fix left to try remain, and the last tester found new bugs. The [known issues](../docs/known-issues.md) list them.
+
+### The final check
+
+| Check | Code | Result |
+|---|---|---|
+| `run.py`, the scripts of BUGS.md | 5e57a139 | 139 of 142. The other three fail in their setup, and their ports pass on 8973bdbc. |
+| `run.py`, the scripts of EARLIER.md | 5e57a139 | 212 of 220. Five fail as on 0.6.0, and two need ports, which pass. `trainer-best-missing-on-local-disk` expects the exit code 0 that wrong-3 (K38) has replaced by 8. |
+| The rows loss-9, loss-12, stall-1 to 4 and limit-1 again | 8973bdbc | 30 of 30 |
+| The record against the promises | 8973bdbc | No lost, forked or wrong step in 34 jobs with 3,472 steps and 528 faults. It had 32 alarms of P6 for exits after injected disk faults, and five stalls for a force, one of which contradicts P7 as a known issue. **It did not cover every promise:** not B13, B17, B19, Q, V and F, nor DiLoCo, accelerators, upgrades or real S3. |
+| 160 seeds with `--pool` | f85d6db6 | No failure |
+| `make demo` in a fresh clone | 11487b24 | Passed. `.ci/run` includes `make test`, and with it the stored jobs of 0.1.0 to 0.7.0. |
+| A fault-free step, alternately with 0.6.0 | de4b9c77 | [Equal within the noise](../docs/performance.md#comparison-with-060). On 7acde37c, the small transformer's median was 48 ms against 43 ms, with overlapping ranges. |
+
+Three source changes follow 5e57a139: the count of a pool's empty disks, its flag in a new term, and the marker file of a mount. No controls were run. The ports are those of session 1, and `--http-cleartext` for `http-request-stops-service`.
+
+**Not run:** the pool's 20 minutes, whose stall has [no safe rule](power-loss-after-a-takeover.md) and so would recur by chance; `storm-1000.toml`, for which nothing changed; and a cluster. The GPU machine did not start in three calls.
+
+### Open, worst first
+
+| Bug | State |
+|---|---|
+| Wrong: every restart runs the code after an earlier stage on later weights, and can overwrite its saved result. | Only a warning. The fix needs a checkpoint per stage, and was not built. |
+| Wrong: after a resume inside an epoch, the epoch's start sees later saved state in all three frameworks. For a DataModule this is a **regression**, since 0.6.0 refused it, and that case has no test of its own. | Two restorations made correct programs crash or train wrongly, and are undone. |
+| Wrong: a `break` at an index ends a job one step early if it has resumed just before that step. | [Only analysed](break-in-resume-warmup.md) |
+| Wrong: crashing or long ranges of bad batches near the end leave healthy batches pending. | Narrowed, and now with a warning. In one case with a fixed global batch, 202 stay pending, where 7acde37c left 42 to 49. |
+| Wrong: a replaced hook's closure; random numbers in an Accelerate evaluation inside a step | Their fixes broke correct programs, and are undone. |
+| Wrong: a `"sum"` reset inside a batch; three cases of DiLoCo; a rollback into a Replica of the same name | Prototypes failed. |
+| Loss: a pool's spares beside an old disk | [Fixed, except for a race](spares-counted-as-lost-disks.md) |
+| Loss: `--no-witness` in an outage, a grown job, a pool without a store | [One failed attempt, and arguments](last-attempts-at-store-losses.md) |
+| Further regressions from 0.6.0 | torchtitan's validation losses differ from plain torchtitan's. Refusals: guarded and nested assignments, a log before a `break`, a coincidence in a DataModule, some streams. Stalls: a hang of all groups in a callback, and a drain that waits for copies. A stream's cleanup runs on another thread. |
+| The stalls and exits of session 3's table | Not attempted, unless listed below |
+
+### Finds and fixes
+
+| Tester | Finds | State |
+|---|---|---|
+| `tester-core4` | 5 in the pool, all in 0.6.0 too. Its 37 jobs and 19 pools lost no step. | The unsynced cordon and the frozen pool are fixed, and the displaced vote partly. The disputed step and the faulty machine are open. |
+| `tester-clients4` | 7, with 4 regressions | Three are fixed, and one only for `completed_steps`. Three are open. |
+| `tester-operator4` | 6, with a force that deleted a sealed upload | Fixed, except the `cp -al` backup's stall and the paused service's |
+| `tester-batch5` | A remainder of that loss, a regression, and two remainders | The loss and the mount are fixed, and the slow search partly. The paused service is open. |
+| `tester-batch6` | 8 regressions, with 2 silently wrong results | Six ended by undoing the fixes, and two were narrowed. |
+| `tester-batch7` | 4 regressions | Two ended by undoing a fix. Two stay, since the old bug was silent. |
+| `tester-batch8` | 3 regressions, of which **one forked a saved step** | That fix is undone, and the others are fixed. Its lead was the old loss beside spares. |
+| `tester-final` | 3, all in 0.6.0 too | The marker file is fixed. A vote that a spare displaces beside a member, and a verdict that outlasts a fault, are open. Two leads are unexplained: a pool's launcher that exited with 1 ("not sealed") in a takeover, and a stall after a force that answered "no recovery is pending". |
+| The simulator and the reviews | 7 failing seeds | Three are fixed. Four are expected failures, one of them an error of the simulator's check. |
+
+Also fixed: a slow store and an outage during restarts, a native fork, a repeated `on_saved`, a second SIGTERM, a killed restart for the last checkpoint, a `break` in a trial (now correct or refused),
+a kill after the documented evaluation, outdated copies of a DataModule's state (refused), and torchtitan's token count. A hung upload child is replaced only after 48 minutes.
+
+The new rules of the store and the pool have scenarios and tests, but no new invariant in the simulator. The tests of the hung upload child and of a URL at a mount point were not seen to fail without their fixes.
+No tester exercised the heal's deadline (7642ccc3), the rollback's checkpoint (0a7c9689), the upload child (56991157) or the restart for the last checkpoint. The undone restoration (433cfd03) was rechecked only by its author.
+The [review of changed tests](review-of-changed-tests-0.7.md) covers all through 11487b24. Later commits only add tests.
+
 ## After session 3
 
 This section replaces the later ones where they differ. No stored format changed. Updates have the new optional keys `reset_buffers.*` and `output_loss`.
